@@ -161,7 +161,6 @@ ScenarioPlan make_primary_ahead_plan(const ScenarioOptions& options, uint32_t ho
   const uint64_t size_per_host = disks.front().size * divide_round_up(disks.size(), host_count);
   return {.settings = {"target_timeout=1h", "host.dirty_timeout=1h",
                        fmt::format("host.writeback_window={}", size_per_host),
-                       fmt::format("host.flood_window={}", size_per_host),
                        fmt::format("host.cache_size={}", 4 * size_per_host + 256 * mebibyte)},
           .auxiliary_disks = std::move(disks)};
 }

@@ -25,10 +25,8 @@ struct HostSettings {
   // An attachment with an older unsaved write cannot resume after a fence (journal/resumption.md).
   Duration dirty_timeout = 100ms;
   Duration checkpoint_timeout = 5s;
-  // Uncommitted bytes that one flush, or the background write-back, may have sent to one shard.
+  // Uncommitted bytes that the busy disks of a host may have sent to one shard.
   uint64_t writeback_window = 1 * mebibyte;
-  // Replaces a larger `writeback_window` for a disk that floods while other disks are in use.
-  uint64_t flood_window = 128 * kibibyte;
   uint64_t max_locks = 262144;
   // Upper bound of the adaptive time for which a contended lock is kept after its grant. It
   // raises the rate of unflushed writes that a few hosts share without direct mode, so set it if

@@ -142,8 +142,6 @@ std::span<const ConfigKey> get_config_keys() {
                make_duration_parser(1ms, 24h)),
       make_key("host.writeback_window", overridable, &HostSettings::writeback_window,
                make_size_parser(64 * kibibyte, 16 * gibibyte)),
-      make_key("host.flood_window", overridable, &HostSettings::flood_window,
-               make_size_parser(16 * kibibyte, 16 * gibibyte)),
       make_key("host.max_locks", overridable, &HostSettings::max_locks,
                make_count_parser(64, 1 << 26)),
       make_key("host.max_hold_time", overridable, &HostSettings::max_hold_time,

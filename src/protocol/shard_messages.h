@@ -174,6 +174,8 @@ struct CommitNotice {
   uint64_t sequence = 0;
   uint64_t credit = 0;  // Granted in place of the credit that the writes used.
   LogPosition position;
+  Duration commit_delay{};    // From the arrival of the write numbered `sequence`.
+  Duration block_interval{};  // The rate that each disk is granted; see RateController.
 };
 
 // Space credit, in blocks (I18)

@@ -13,6 +13,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <cstdarg>
@@ -37,6 +38,7 @@ struct Faults {
   // For a power loss that keeps direct writes, but drops dirty pages.
   std::atomic<int64_t> uses_page_cache;
   std::atomic<int64_t> unreadable_offset;  // Reads that include this byte fail. Negative for none.
+  std::atomic<int64_t> disk_bytes_per_second;  // For reads and writes together. Zero for no limit.
 };
 
 // Describes the one file that a monitor or target writes. The file of this structure is sparse.
@@ -49,12 +51,13 @@ struct UndoFile {
 };
 
 struct HeldRequest {
-  Clock::time_point submission_time;
+  Clock::time_point transfer_end_time;  // The delay follows.
   io_uring_sqe entry;
 };
 
 const Faults* faults = nullptr;
 UndoFile* undo_file = nullptr;
+std::atomic<Clock::time_point> disk_idle_time;  // When the bandwidth is no longer in use.
 // A thread has one ring.
 thread_local std::deque<HeldRequest> held_requests;
 
@@ -143,6 +146,19 @@ bool should_fail(const io_uring_sqe& entry) {
          static_cast<uint64_t>(faults->unreadable_offset) - entry.off < entry.len;
 }
 
+// Returns when the transfer of `size` bytes ends.
+Clock::time_point reserve_bandwidth(uint32_t size, Clock::time_point now) {
+  const int64_t rate = faults->disk_bytes_per_second;
+  if (rate == 0) {
+    return now;
+  }
+  const auto duration = std::chrono::nanoseconds(std::chrono::seconds(size)) / rate;
+  Clock::time_point idle_time = disk_idle_time;
+  while (!disk_idle_time.compare_exchange_weak(idle_time, std::max(idle_time, now) + duration)) {
+  }
+  return std::max(idle_time, now) + duration;
+}
+
 void inject_faults(io_uring* ring) {
   if (faults == nullptr) {
     return;
@@ -156,14 +172,14 @@ void inject_faults(io_uring* ring) {
     }
     if (should_fail(entry)) {
       entry.fd = -1;
-    } else if (delay.count() != 0) {
-      held_requests.push_back({now, entry});
+    } else if (delay.count() != 0 || faults->disk_bytes_per_second != 0) {
+      held_requests.push_back({reserve_bandwidth(entry.len, now), entry});
       replace_with_nop(entry, 0);
     } else if (entry.opcode != IORING_OP_READ) {
       track_durability(entry);
     }
   }
-  while (!held_requests.empty() && held_requests.front().submission_time + delay <= now) {
+  while (!held_requests.empty() && held_requests.front().transfer_end_time + delay <= now) {
     io_uring_sqe* entry = io_uring_get_sqe(ring);
     if (entry == nullptr) {
       break;
@@ -200,7 +216,11 @@ int io_uring_submit_and_wait(io_uring* ring, unsigned wait_nr) {
   if (held_requests.empty()) {
     return original(ring, wait_nr);
   }
-  __kernel_timespec poll_interval{.tv_sec = 0, .tv_nsec = 5'000'000};
+  std::chrono::nanoseconds timeout = std::chrono::milliseconds(5);
+  if (faults->disk_delay_ms == 0) {
+    timeout = std::clamp(held_requests.front().transfer_end_time - Clock::now(), {}, timeout);
+  }
+  __kernel_timespec poll_interval{.tv_sec = 0, .tv_nsec = timeout.count()};
   io_uring_cqe* completion = nullptr;
   const int result =
       io_uring_submit_and_wait_timeout(ring, &completion, wait_nr, &poll_interval, nullptr);

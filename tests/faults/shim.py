@@ -36,12 +36,13 @@ class FaultShim:
         fails_reads: bool = False,
         wall_clock_offset_seconds: int = 0,
         unreadable_offset: int = -1,
+        disk_bytes_per_second: int = 0,
     ) -> None:
         """Replaces the node's faults. `fails_writes` also fails syncs."""
         values = (disk_delay_ms, fails_writes, fails_reads, wall_clock_offset_seconds)
         modes = (self.drops_syncs, self.uses_page_cache)
         with (self._directory / node_name).open("r+b") as file:
-            file.write(struct.pack("=7q", *values, *modes, unreadable_offset))
+            file.write(struct.pack("=8q", *values, *modes, unreadable_offset, disk_bytes_per_second))
 
     def reset_undo_file(self, node_name: str) -> None:
         """Treats the whole disk of a node that is not running as durable."""

@@ -1,5 +1,5 @@
 // Finds the disks that flood a host with writes, and whether other disks are in use meanwhile
-// (journal/isolation.md).
+// (journal/isolation.md). It protects their cached blocks; FairScheduler protects their writes.
 #pragma once
 
 #include "runtime/loop/pacing.h"

@@ -66,6 +66,11 @@ uint64_t SentWrites::handle_commit(uint64_t sequence) {
   return block_count;
 }
 
+std::optional<TimePoint> SentWrites::find_send_time(uint64_t sequence) const {
+  const auto write = std::ranges::lower_bound(writes_, sequence, {}, &Write::sequence);
+  return write != writes_.end() && write->sequence == sequence ? write->send_time : std::nullopt;
+}
+
 // I13: the same sequences let the primary recognize those that have taken effect.
 void SentWrites::resend_writes() {
   if (writes_.empty()) {
@@ -78,7 +83,8 @@ void SentWrites::resend_writes() {
     split_writes((first.blocks.size() + 1) / 2);
   }
   first_resent_sequence_ = writes_.front().sequence;
-  for (const Write& write : writes_) {
+  for (Write& write : writes_) {
+    write.send_time.reset();
     increment_counter<"volume.resend_write">();
     send_write(write);
   }
@@ -100,7 +106,6 @@ void SentWrites::split_writes(size_t max_block_count) {
     for (size_t begin = 0; begin < block_count; begin += max_block_count) {
       const size_t end = std::min(begin + max_block_count, block_count);
       Write& part = append_write(write.sequence - (block_count - end));
-      part.send_time = write.send_time;
       part.is_recalled = write.is_recalled;
       for (size_t index = begin; index < end; ++index) {
         part.blocks.push_back(write.blocks[index]);

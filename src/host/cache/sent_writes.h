@@ -35,8 +35,8 @@ class SentWrites {
   uint64_t get_block_count() const { return block_count_; }
   // The part of get_block_count() that was sent with `is_recalled`.
   uint64_t get_recalled_block_count() const { return recalled_block_count_; }
-  // Requires that is_empty() is false.
-  TimePoint get_oldest_send_time() const { return writes_.front().send_time; }
+  // Returns nothing unless the write numbered `sequence` is in flight, and was sent only once.
+  std::optional<TimePoint> find_send_time(uint64_t sequence) const;
 
  private:
   // Most flushes carry no more, and then allocate nothing.
@@ -46,8 +46,8 @@ class SentWrites {
     uint64_t sequence = 0;
     boost::container::small_vector<BlockIndex, inline_block_count> blocks;
     boost::container::small_vector<BlockBuffer, inline_block_count> buffers;
-    BlockSet zeroed;  // Used if `blocks` is empty.
-    TimePoint send_time;
+    BlockSet zeroed;                     // Used if `blocks` is empty.
+    std::optional<TimePoint> send_time;  // Empty once it is resent.
     bool is_recalled = false;
   };
 

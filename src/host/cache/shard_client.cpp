@@ -19,8 +19,7 @@ ShardClient::ShardClient(const NodeContext& context, HostIdentity identity, Shar
                 shard == metadata_shard ? nullptr : &credit_,
                 {divide_round_up(context.node.settings.host.writeback_window, block_size),
                  shard == metadata_shard ? context.node.settings.host.get_metadata_timeout()
-                                         : context.node.settings.host.dirty_timeout,
-                 divide_round_up(context.node.settings.host.flood_window, block_size)}),
+                                         : context.node.settings.host.dirty_timeout}),
       locks_(context.loop, session_, *this,
              {context.node.settings.host.max_hold_time, shard != metadata_shard}),
       advisory_locks_(session_),

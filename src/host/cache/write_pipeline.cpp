@@ -9,40 +9,37 @@
 namespace fencevol {
 namespace {
 
-// A flush of another disk waits behind at most this much in the connection and in the store.
-constexpr size_t max_write_block_count = 64;
-constexpr Duration slow_commit_time = 20ms;
-// The write-back of this many dirty blocks is a flood, even if the disk has stopped writing.
-constexpr uint64_t flood_backlog_block_count = 1024;
-
-// How many windows all senders together may have in flight. The steps keep room for a sender that
-// has nothing in flight, and beyond that for the blocks that another host waits for.
-constexpr uint64_t busy_sender_window_count = 2;
-constexpr uint64_t idle_sender_window_count = 3;
-constexpr uint64_t recall_window_count = 4;
-
-// The dirty_time of the blocks in recalled_blocks_.
-constexpr TimePoint recalled_mark = TimePoint::min();
+// What the writes of a session may add to the round trip, besides the commit.
+constexpr Duration transit_queue_delay = 1500us;
 
 using BlockBatch = boost::container::static_vector<CachedBlock*, blocks_per_extent>;
 
-}  // namespace
-
-void SendWindow::add_write(uint64_t sequence, uint64_t block_count, uint64_t committed_sequence) {
-  block_count_ = count_blocks(committed_sequence) + block_count;
-  writes_.emplace_back(sequence, block_count);
-}
-
-uint64_t SendWindow::count_blocks(uint64_t committed_sequence) {
-  while (!writes_.empty() && writes_.front().first <= committed_sequence) {
-    block_count_ -= writes_.front().second;
-    writes_.pop_front();
+// Returns the blocks at the front of `list` that one write may carry.
+BlockBatch get_first_blocks(auto& list) {
+  BlockBatch batch;
+  for (auto block = list.begin();
+       block != list.end() && batch.size() < FairScheduler::max_turn_block_count; ++block) {
+    batch.push_back(&*block);
   }
-  return block_count_;
+  return batch;
 }
+
+}  // namespace
 
 GroupWrites::~GroupWrites() {
   pipeline_.remove_group(*this);
+}
+
+bool GroupWrites::is_window_open() const {
+  return pipeline_.is_window_open(*this);
+}
+
+uint64_t GroupWrites::send_blocks(uint64_t max_block_count) {
+  return pipeline_.send_due_blocks(*this, max_block_count);
+}
+
+bool GroupWrites::has_due_blocks() const {
+  return dirty_count_ > 0 && pipeline_.is_due(dirty_blocks_.front());
 }
 
 WritePipeline::WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& sender,
@@ -54,57 +51,39 @@ WritePipeline::WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& send
       budget_(budget),
       credit_(credit),
       options_(options),
-      sent_(loop, shard, sender, cache, crash_log) {}
+      sent_(loop, shard, sender, cache, crash_log),
+      scheduler_(loop) {}
 
-bool WritePipeline::has_space(SendWindow& window) const {
-  // Recalled blocks are served first, and would otherwise starve every sender.
-  if (sent_.get_block_count() - sent_.get_recalled_block_count() < options_.window_blocks) {
-    return true;
-  }
-  const uint64_t own_count = window.count_blocks(sent_.get_committed_sequence());
-  // The write-back is served after the flushes, which would otherwise starve it.
-  const uint64_t idle_count =
-      &window == &background_window_ ? recall_window_count : idle_sender_window_count;
-  const uint64_t window_count = own_count == 0 ? idle_count : busy_sender_window_count;
-  return own_count < options_.window_blocks &&
-         sent_.get_block_count() < window_count * options_.window_blocks &&
-         loop_.get_time() - sent_.get_oldest_send_time() < slow_commit_time;
+// A group that has nothing in flight does not wait for the commits of a busy one.
+bool WritePipeline::is_window_open(const GroupWrites& group) const {
+  const uint64_t window_count = group.last_sequence_ <= sent_.get_committed_sequence() ? 2 : 1;
+  return sent_.get_block_count() - sent_.get_recalled_block_count() <
+         window_count * options_.window_blocks;
 }
 
-// Returns how many blocks the next write may carry if its first block belongs to `group`.
-size_t WritePipeline::get_batch_limit(const GroupWrites& group, SendWindow* window) const {
-  const bool is_flood = group.dirty_count_ > flood_backlog_block_count || group.is_flooding();
-  if (window == nullptr || !is_flood || group.disk_ == nullptr ||
-      !group.disk_->has_active_neighbour()) {
-    return max_write_block_count;
-  }
-  increment_counter<"volume.flood_window">();
-  const uint64_t limit = options_.flood_window_blocks;
-  return std::min(max_write_block_count,
-                  limit - std::min(limit, window->count_blocks(sent_.get_committed_sequence())));
+bool WritePipeline::is_recall_window_open() const {
+  return sent_.get_recalled_block_count() < options_.window_blocks;
 }
 
-bool WritePipeline::has_space_for_recall() const {
-  return sent_.get_block_count() < recall_window_count * options_.window_blocks;
+bool WritePipeline::is_due(const CachedBlock& block) const {
+  const auto& flushes = block.group->flushes_;
+  return (!flushes.empty() && block.dirty_serial <= flushes.back().dirty_serial) ||
+         block.dirty_serial <= expired_serial_ || block.dirty_time <= expired_time_ ||
+         budget_.is_under_pressure();
 }
 
-// Sends the blocks at the front of `list` for which `is_due` holds, as far as `window` allows.
-template <class List, class Predicate>
-void WritePipeline::send_prefix(List& list, SendWindow* window, Predicate is_due) {
-  while (!list.empty() && (window == nullptr || has_space(*window))) {
-    const size_t batch_limit = get_batch_limit(*list.front().group, window);
-    BlockBatch batch;
-    for (CachedBlock& block : list) {
-      if (batch.size() == batch_limit || !is_due(block)) {
-        break;
-      }
-      batch.push_back(&block);
+uint64_t WritePipeline::send_due_blocks(GroupWrites& group, uint64_t max_block_count) {
+  BlockBatch batch;
+  for (CachedBlock& block : group.dirty_blocks_) {
+    if (batch.size() == max_block_count || !is_due(block)) {
+      break;
     }
-    if (batch.empty()) {
-      return;
-    }
-    send_blocks({batch.data(), batch.size()}, window);
+    batch.push_back(&block);
   }
+  if (!batch.empty()) {
+    send_blocks({batch.data(), batch.size()});
+  }
+  return batch.size();
 }
 
 bool WritePipeline::mark_dirty(CachedBlock& block, GroupWrites& group) {
@@ -113,15 +92,16 @@ bool WritePipeline::mark_dirty(CachedBlock& block, GroupWrites& group) {
   }
   if (block.is_dirty()) {
     // A flush of the other group must still cover that group's version.
-    send_blocks(std::array{&block}, nullptr);
+    send_blocks(std::array{&block});
   }
   cache_.pin_block(block);
   block.group = &group;
   block.dirty_serial = ++dirty_serial_;
   block.dirty_time = loop_.get_time();
   group.dirty_blocks_.push_back(block);
-  ++group.dirty_count_;
-  dirty_blocks_.push_back(block);
+  if (group.dirty_count_++ == 0) {
+    dirty_groups_.push_back(group);
+  }
   return true;
 }
 
@@ -131,13 +111,15 @@ void WritePipeline::zero_blocks(const BlockSet& blocks, Callback<> done) {
       .for_each_block([&](uint32_t offset) {
         CachedBlock& block = *cache_.find_block(shard_, blocks.get_block(offset));
         if (block.is_dirty()) {
+          GroupWrites& group = *block.group;
           mark_clean(block, sequence);
+          advance_flushes(group);
           budget_.release(1);
           credit_->release_credit(1);
         }
       });
   sent_.send_zero(blocks);
-  commit_waiters_.emplace(sequence, CommitWaiter{nullptr, std::move(done)});
+  add_commit_waiter(sequence, nullptr, std::move(done));
 }
 
 bool WritePipeline::is_committed(const GroupWrites& group) const {
@@ -145,14 +127,13 @@ bool WritePipeline::is_committed(const GroupWrites& group) const {
 }
 
 void WritePipeline::flush(GroupWrites& group, Callback<> done) {
-  const bool was_flushing = !group.flushes_.empty();
-  group.flushes_.push_back({dirty_serial_, std::move(done)});
-  if (!was_flushing) {
-    advance_flushes(group);
-    if (!group.flushes_.empty()) {
-      flushing_groups_.push_back(&group);
-    }
+  if (group.dirty_count_ == 0) {
+    add_commit_waiter(group.last_sequence_, &group, std::move(done));
+    return;
   }
+  group.flushes_.push_back({dirty_serial_, std::move(done)});
+  scheduler_.activate_flow(group);
+  scheduler_.serve_flows();
 }
 
 LockClient::WritebackState WritePipeline::write_back(const BlockSet& blocks) {
@@ -170,10 +151,15 @@ LockClient::WritebackState WritePipeline::write_back(const BlockSet& blocks) {
         }
       });
   if (!dirty_blocks.empty()) {
-    if (recalled_blocks_.empty() && has_space_for_recall()) {
-      send_recalled_blocks({dirty_blocks.data(), dirty_blocks.size()});
+    if (recalled_blocks_.empty() && is_recall_window_open()) {
+      send_blocks({dirty_blocks.data(), dirty_blocks.size()}, true);
     } else {
-      queue_recalled_blocks({dirty_blocks.data(), dirty_blocks.size()});
+      increment_counter<"volume.recall_queued">();
+      for (CachedBlock* block : dirty_blocks) {
+        if (!block->age_hook.is_linked()) {
+          recalled_blocks_.push_back(*block);
+        }
+      }
     }
     state.sequence = sent_.get_sent_sequence();
   }
@@ -186,49 +172,27 @@ void WritePipeline::write_through(std::span<const BlockIndex> blocks) {
     batch.push_back(cache_.find_block(shard_, block));
   }
   GroupWrites& journal = *batch.front()->group->journal_;
-  send_blocks({batch.data(), batch.size()}, nullptr);
+  send_blocks({batch.data(), batch.size()});
   journal.last_sequence_ = sent_.get_sent_sequence();
-}
-
-void WritePipeline::queue_recalled_blocks(std::span<CachedBlock* const> blocks) {
-  increment_counter<"volume.recall_queued">();
-  for (CachedBlock* block : blocks) {
-    if (std::exchange(block->dirty_time, recalled_mark) != recalled_mark) {
-      block->age_hook.unlink();
-      recalled_blocks_.push_back(*block);
-    }
-  }
-}
-
-void WritePipeline::send_recalled_blocks(std::span<CachedBlock* const> blocks) {
-  send_blocks(blocks, nullptr, true);
 }
 
 // A block stays queued only while a write is in flight, whose commit calls this again.
 void WritePipeline::advance_recall_queue() {
-  while (!recalled_blocks_.empty() && has_space_for_recall()) {
-    BlockBatch batch;
-    for (auto block = recalled_blocks_.begin();
-         block != recalled_blocks_.end() && batch.size() < max_write_block_count; ++block) {
-      batch.push_back(&*block);
-    }
-    send_recalled_blocks({batch.data(), batch.size()});
+  while (!recalled_blocks_.empty() && is_recall_window_open()) {
+    const BlockBatch batch = get_first_blocks(recalled_blocks_);
+    send_blocks({batch.data(), batch.size()}, true);
   }
 }
 
 void WritePipeline::write_back_in_background() {
-  if (dirty_blocks_.empty()) {
+  if (dirty_groups_.empty()) {
     return;
   }
-  const TimePoint due_time =
-      budget_.is_under_pressure() ? TimePoint::max() : loop_.get_time() - options_.dirty_timeout;
-  const uint64_t previous_sequence = sent_.get_sent_sequence();
-  send_prefix(dirty_blocks_, &background_window_, [this, due_time](const CachedBlock& block) {
-    return block.dirty_time <= due_time || block.dirty_serial <= expired_serial_;
-  });
-  if (sent_.get_sent_sequence() != previous_sequence) {
-    flush_turn_count_ = 0;
+  expired_time_ = loop_.get_time() - options_.dirty_timeout;
+  for (GroupWrites& group : dirty_groups_) {
+    scheduler_.activate_flow(group);
   }
+  scheduler_.serve_flows();
 }
 
 void WritePipeline::expire_dirty_blocks() {
@@ -237,42 +201,61 @@ void WritePipeline::expire_dirty_blocks() {
 }
 
 void WritePipeline::handle_commit(const CommitNotice& notice) {
+  update_rate(notice);
   const uint64_t block_count = sent_.handle_commit(notice.sequence);
   budget_.release(block_count);
   if (credit_ != nullptr) {
     credit_->commit_credit(block_count, notice.credit);
   }
   advance_recall_queue();
-  advance_flushing_groups();
-  write_back_in_background();
+  scheduler_.serve_flows();
   while (!commit_waiters_.empty() &&
-         commit_waiters_.begin()->first <= sent_.get_committed_sequence()) {
-    commit_waiters_.extract(commit_waiters_.begin()).mapped().done();
+         commit_waiters_.front().sequence <= sent_.get_committed_sequence()) {
+    std::pop_heap(commit_waiters_.begin(), commit_waiters_.end());
+    Callback<> done = std::move(commit_waiters_.back().done);
+    commit_waiters_.pop_back();
+    done();
+  }
+}
+
+void WritePipeline::update_rate(const CommitNotice& notice) {
+  if (!transit_rate_) {
+    return;
+  }
+  if (const std::optional<TimePoint> send_time = sent_.find_send_time(notice.sequence)) {
+    const TimePoint now = loop_.get_time();
+    transit_rate_->record_delay(*send_time, now, now - *send_time - notice.commit_delay);
+  }
+  scheduler_.set_block_interval(
+      std::max(notice.block_interval, transit_rate_->get_block_interval()));
+}
+
+void WritePipeline::resend_writes() {
+  sent_.resend_writes();
+  if (credit_ != nullptr) {
+    transit_rate_.emplace(loop_, transit_queue_delay);
   }
 }
 
 void WritePipeline::discard_dirty_blocks() {
-  dirty_blocks_.splice(dirty_blocks_.end(), recalled_blocks_);
-  while (!dirty_blocks_.empty()) {
-    mark_clean(dirty_blocks_.front(), 0);
+  while (!dirty_groups_.empty()) {
+    mark_clean(dirty_groups_.front().dirty_blocks_.front(), 0);
   }
 }
 
 void WritePipeline::remove_group(GroupWrites& group) {
+  group.unlink();
   send_group(group);
-  std::erase(flushing_groups_, &group);
-  // Destroyed after the loop, because a callback may own another group.
-  std::vector<Callback<>> callbacks;
-  for (auto next = commit_waiters_.begin(); next != commit_waiters_.end();) {
-    const auto waiter = next++;
-    if (waiter->second.group == &group) {
-      callbacks.push_back(std::move(commit_waiters_.extract(waiter).mapped().done));
-    }
-  }
+  const auto removed = std::ranges::partition(
+      commit_waiters_, [&](const CommitWaiter& waiter) { return waiter.group != &group; });
+  // Destroyed last, because a callback may own another group.
+  const std::vector<CommitWaiter> waiters(std::move_iterator(removed.begin()),
+                                          std::move_iterator(removed.end()));
+  commit_waiters_.erase(removed.begin(), removed.end());
+  std::make_heap(commit_waiters_.begin(), commit_waiters_.end());
 }
 
-void WritePipeline::send_blocks(std::span<CachedBlock* const> blocks, SendWindow* window,
-                                bool is_recalled) {
+void WritePipeline::send_blocks(std::span<CachedBlock* const> blocks, bool is_recalled) {
   // I19: the journal records that describe a metadata block precede it in the shard's log.
   for (const CachedBlock* block : blocks) {
     if (block->is_dirty() && block->group->journal_ != nullptr) {
@@ -284,16 +267,16 @@ void WritePipeline::send_blocks(std::span<CachedBlock* const> blocks, SendWindow
   std::ranges::copy_if(blocks, std::back_inserter(batch), &CachedBlock::is_dirty);
   const uint64_t sequence = sent_.send_blocks({batch.data(), batch.size()}, is_recalled);
   for (CachedBlock* block : batch) {
+    GroupWrites& group = *block->group;
     mark_clean(*block, sequence);
-  }
-  if (window != nullptr) {
-    window->add_write(sequence, batch.size(), sent_.get_committed_sequence());
+    advance_flushes(group);
   }
 }
 
 void WritePipeline::send_group(GroupWrites& group) {
-  if (group.dirty_count_ > 0) {
-    send_prefix(group.dirty_blocks_, nullptr, [](const CachedBlock&) { return true; });
+  while (group.dirty_count_ > 0) {
+    const BlockBatch batch = get_first_blocks(group.dirty_blocks_);
+    send_blocks({batch.data(), batch.size()});
   }
 }
 
@@ -301,42 +284,29 @@ void WritePipeline::send_group(GroupWrites& group) {
 void WritePipeline::mark_clean(CachedBlock& block, uint64_t sequence) {
   GroupWrites& group = *std::exchange(block.group, nullptr);
   group.last_sequence_ = sequence;
-  --group.dirty_count_;
+  if (--group.dirty_count_ == 0) {
+    group.dirty_hook_.unlink();
+  }
   block.group_hook.unlink();
   block.age_hook.unlink();
   cache_.unpin_block(block);
 }
 
-// While the groups share one window, the first can take all of it, so they are first in turn.
-// The write-back has its turn after theirs.
-void WritePipeline::advance_flushing_groups() {
-  if (!flushing_groups_.empty() && flush_turn_count_ >= flushing_groups_.size()) {
-    write_back_in_background();
+// A flush that has sent its last block waits for the commit of that write.
+void WritePipeline::advance_flushes(GroupWrites& group) {
+  const uint64_t first_serial =
+      group.dirty_count_ == 0 ? UINT64_MAX : group.dirty_blocks_.front().dirty_serial;
+  auto flush = group.flushes_.begin();
+  for (; flush != group.flushes_.end() && flush->dirty_serial < first_serial; ++flush) {
+    add_commit_waiter(group.last_sequence_, &group, std::move(flush->done));
   }
-  const uint64_t previous_sequence = sent_.get_sent_sequence();
-  for (GroupWrites* group : flushing_groups_) {
-    advance_flushes(*group);
-  }
-  if (sent_.get_sent_sequence() != previous_sequence) {
-    std::ranges::rotate(flushing_groups_, flushing_groups_.begin() + 1);
-    ++flush_turn_count_;
-  }
-  std::erase_if(flushing_groups_, [](const GroupWrites* group) { return group->flushes_.empty(); });
+  group.flushes_.erase(group.flushes_.begin(), flush);
 }
 
-void WritePipeline::advance_flushes(GroupWrites& group) {
-  while (!group.flushes_.empty()) {
-    const auto is_due = [serial = group.flushes_.front().dirty_serial](const CachedBlock& block) {
-      return block.dirty_serial <= serial;
-    };
-    send_prefix(group.dirty_blocks_, &group.window_, is_due);
-    if (!group.dirty_blocks_.empty() && is_due(group.dirty_blocks_.front())) {
-      return;
-    }
-    commit_waiters_.emplace(group.last_sequence_,
-                            CommitWaiter{&group, std::move(group.flushes_.front().done)});
-    group.flushes_.pop_front();
-  }
+void WritePipeline::add_commit_waiter(uint64_t sequence, const GroupWrites* group,
+                                      Callback<> done) {
+  commit_waiters_.push_back({sequence, ++commit_waiter_count_, group, std::move(done)});
+  std::push_heap(commit_waiters_.begin(), commit_waiters_.end());
 }
 
 }  // namespace fencevol

@@ -1,16 +1,10 @@
 // The dirty blocks of one shard on one host, and their way to the primary.
 //
-// Each flush and the background write-back have a window of their
-// own, so none of them queues behind another's backlog. While commits are slow they share one
-// window, so an overload stays in the hosts' caches, where rewrites of a block coalesce.
-// A disk that floods has a small window while its neighbours are in use, because their requests
-// follow its writes through the connection, the event loops and the logs.
-// A write in flight is a copy outside the cache, so all senders together have a limit too.
+// Each WriteGroup is a flow of a FairScheduler, for its flushes and its write-back alike. The rate
+// of a flow is the lower of two: the primary grants one from its commit delay, and this host
+// derives one from the rest of the round trip. An overload thus stays in the caches of the busiest
+// disks, where rewrites of a block coalesce. Recalled blocks bypass the scheduler.
 #pragma once
-
-#include <deque>
-#include <list>
-#include <map>
 
 #include "host/cache/block_cache.h"
 #include "host/cache/dirty_budget.h"
@@ -18,25 +12,14 @@
 #include "host/cache/sent_writes.h"
 #include "host/locks/lock_client.h"
 #include "host/session/credit_balance.h"
+#include "runtime/loop/fair_scheduler.h"
 
 namespace fencevol {
 
 class WritePipeline;
 
-// The blocks that one sender has in flight.
-class SendWindow {
- public:
-  // Both forget the writes up to `committed_sequence`.
-  void add_write(uint64_t sequence, uint64_t block_count, uint64_t committed_sequence);
-  uint64_t count_blocks(uint64_t committed_sequence);
-
- private:
-  std::deque<std::pair<uint64_t, uint64_t>> writes_;  // Sequence and block count.
-  uint64_t block_count_ = 0;
-};
-
 // One WriteGroup's part of one shard.
-class GroupWrites {
+class GroupWrites final : FairScheduler::Flow {
  public:
   // `disk` is null on the metadata shard.
   GroupWrites(WritePipeline& pipeline, GroupWrites* journal, const FloodDetector::Disk* disk)
@@ -57,25 +40,28 @@ class GroupWrites {
     Callback<> done;
   };
 
+  bool is_window_open() const override;
+  uint64_t send_blocks(uint64_t max_block_count) override;
+  bool has_due_blocks() const override;
+
   WritePipeline& pipeline_;
   GroupWrites* journal_;
   const FloodDetector::Disk* disk_;
   CachedBlockList<&CachedBlock::group_hook> dirty_blocks_;  // Ascending dirty_serial.
   uint64_t dirty_count_ = 0;
   uint64_t last_sequence_ = 0;  // Of the last write that carried or superseded one of its blocks.
-  SendWindow window_;
-  std::list<Flush> flushes_;
+  std::vector<Flush> flushes_;
+  CachedBlock::Hook dirty_hook_;
 };
 
 struct WritebackOptions {
   uint64_t window_blocks = 0;
   Duration dirty_timeout{};
-  uint64_t flood_window_blocks = 0;
 };
 
 class WritePipeline {
  public:
-  // `credit` is null on the metadata shard.
+  // `credit` is null on the metadata shard, which has no rate limit.
   WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& sender, BlockCache& cache,
                 CrashLog& crash_log, DirtyBudget& budget, CreditBalance* credit,
                 WritebackOptions options);
@@ -89,7 +75,7 @@ class WritePipeline {
   bool is_committed(const GroupWrites& group) const;
   // Requires that is_committed() is false. `done` never runs inside the call.
   void flush(GroupWrites& group, Callback<> done);
-  // Beyond the limit of writes in flight it only queues the blocks, and must be called again at the
+  // Beyond the window of recalled blocks it only queues them, and must be called again at the
   // commit of the sequence that it returns.
   LockClient::WritebackState write_back(const BlockSet& blocks);
   // As Volume::write_through().
@@ -100,33 +86,40 @@ class WritePipeline {
   void expire_dirty_blocks();
 
   void handle_commit(const CommitNotice& notice);
-  void resend_writes() { sent_.resend_writes(); }
+  // Called at the start of each session.
+  void resend_writes();
   bool has_uncommitted_writes() const { return !sent_.is_empty(); }
 
   // For the end of the epoch: afterwards, destroying a group sends nothing.
   void discard_dirty_blocks();
-  void remove_group(GroupWrites& group);
 
  private:
+  friend class GroupWrites;
+
   struct CommitWaiter {
+    // Makes the waiter with the lowest sequence, and then the oldest, the top of a heap.
+    bool operator<(const CommitWaiter& other) const {
+      return std::pair(sequence, index) > std::pair(other.sequence, other.index);
+    }
+
+    uint64_t sequence = 0;
+    uint64_t index = 0;
     const GroupWrites* group = nullptr;
     Callback<> done;
   };
 
-  bool has_space(SendWindow& window) const;
-  size_t get_batch_limit(const GroupWrites& group, SendWindow* window) const;
-  bool has_space_for_recall() const;
-  template <class List, class Predicate>
-  void send_prefix(List& list, SendWindow* window, Predicate is_due);
-  void send_blocks(std::span<CachedBlock* const> blocks, SendWindow* window,
-                   bool is_recalled = false);
-  void queue_recalled_blocks(std::span<CachedBlock* const> blocks);
-  void send_recalled_blocks(std::span<CachedBlock* const> blocks);
-  void advance_recall_queue();
+  bool is_window_open(const GroupWrites& group) const;
+  bool is_recall_window_open() const;
+  bool is_due(const CachedBlock& block) const;
+  uint64_t send_due_blocks(GroupWrites& group, uint64_t max_block_count);
+  void send_blocks(std::span<CachedBlock* const> blocks, bool is_recalled = false);
   void send_group(GroupWrites& group);
+  void advance_recall_queue();
   void mark_clean(CachedBlock& block, uint64_t sequence);
-  void advance_flushing_groups();
   void advance_flushes(GroupWrites& group);
+  void add_commit_waiter(uint64_t sequence, const GroupWrites* group, Callback<> done);
+  void update_rate(const CommitNotice& notice);
+  void remove_group(GroupWrites& group);
 
   EventLoop& loop_;
   ShardId shard_;
@@ -135,15 +128,20 @@ class WritePipeline {
   CreditBalance* credit_;
   WritebackOptions options_;
   SentWrites sent_;
+  FairScheduler scheduler_;
+  std::optional<RateController> transit_rate_;  // Of the current session with a data shard.
   uint64_t dirty_serial_ = 0;
-  uint64_t expired_serial_ = 0;  // Blocks up to this dirty_serial are due at any age.
-  CachedBlockList<&CachedBlock::age_hook> dirty_blocks_;  // Oldest first.
-  // Moved here from dirty_blocks_, in the order of their recalls.
-  CachedBlockList<&CachedBlock::age_hook> recalled_blocks_;
-  SendWindow background_window_;
-  std::vector<GroupWrites*> flushing_groups_;  // Those whose window holds a flush back.
-  uint64_t flush_turn_count_ = 0;  // Their turns since the write-back last sent a block.
-  std::multimap<uint64_t, CommitWaiter> commit_waiters_;
+  // Blocks up to this dirty_serial, or up to this dirty_time, are due.
+  uint64_t expired_serial_ = 0;
+  TimePoint expired_time_ = TimePoint::min();
+  boost::intrusive::list<
+      GroupWrites,
+      boost::intrusive::member_hook<GroupWrites, CachedBlock::Hook, &GroupWrites::dirty_hook_>,
+      boost::intrusive::constant_time_size<false>>
+      dirty_groups_;
+  CachedBlockList<&CachedBlock::age_hook> recalled_blocks_;  // In the order of their recalls.
+  std::vector<CommitWaiter> commit_waiters_;                 // A heap.
+  uint64_t commit_waiter_count_ = 0;                         // Of all time.
 };
 
 }  // namespace fencevol

@@ -17,6 +17,10 @@ DirectClient::DirectClient(EventLoop& loop, PrimarySender& sender)
 
 void DirectClient::submit_operation(ExtentIndex extent, ByteRange range, DirectOperation operation,
                                     Completion done) {
+  if (std::holds_alternative<DirectRead>(operation)) {
+    submit_read(extent, range, std::move(done));
+    return;
+  }
   Pending* pending =
       std::holds_alternative<DirectWrite>(operation) ? find_queued_write(extent, range) : nullptr;
   if (pending == nullptr) {
@@ -27,6 +31,28 @@ void DirectClient::submit_operation(ExtentIndex extent, ByteRange range, DirectO
   pending->request.operation = std::move(operation);
   pending->completions.push_back(std::move(done));
   send_timer_->start_unless_pending(0ns);
+}
+
+void DirectClient::submit_read(ExtentIndex extent, ByteRange range, Completion done) {
+  const auto [entry, is_first] = next_reads_.try_emplace({extent, range.offset, range.length});
+  if (!is_first) {
+    increment_counter<"volume.combine_direct_read">();
+    entry->second.push_back(std::move(done));
+    return;
+  }
+  queued_.emplace_back(Pending{{.extent = extent, .range = range, .operation = DirectRead{}}})
+      .completions.push_back(std::move(done));
+  send_timer_->start_unless_pending(0ns);
+}
+
+void DirectClient::start_next_read(const DirectRequest& answered) {
+  const ByteRange range = answered.range;
+  const auto entry = next_reads_.find({answered.extent, range.offset, range.length});
+  if (entry->second.empty()) {
+    next_reads_.erase(entry);
+  } else {
+    queued_.push_back({answered, std::exchange(entry->second, {})});
+  }
 }
 
 DirectClient::Pending* DirectClient::find_queued_write(ExtentIndex extent, ByteRange range) {
@@ -49,6 +75,10 @@ ExtentIndex DirectClient::get_extent(const DirectReply& reply) const {
 
 void DirectClient::handle_reply(const DirectReply& reply) {
   auto completions = std::move(slots_.at(reply.slot).value().completions);
+  if (const DirectRequest& request = slots_[reply.slot]->request;
+      std::holds_alternative<DirectRead>(request.operation)) {
+    start_next_read(request);
+  }
   slots_[reply.slot].reset();
   free_slots_.push_back(reply.slot);
   if (!queued_.empty()) {

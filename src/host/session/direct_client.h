@@ -2,11 +2,14 @@
 //
 // The writes of one loop iteration to the same range become one request with the last one's data.
 // All of them are answered at its commit, so they take effect in their order at that instant.
+// Reads of the same range share a request too. It is sent after all of them have started, and only
+// once the previous one is answered, so a deep queue of reads of a hot block stays on its host.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "base/callback.h"
@@ -39,6 +42,10 @@ class DirectClient {
     boost::container::small_vector<Completion, 1> completions;
   };
 
+  using ReadKey = std::tuple<ExtentIndex, uint32_t /*offset*/, uint32_t /*length*/>;
+
+  void submit_read(ExtentIndex extent, ByteRange range, Completion done);
+  void start_next_read(const DirectRequest& answered);
   Pending* find_queued_write(ExtentIndex extent, ByteRange range);
   void start_queued_requests();
 
@@ -47,6 +54,8 @@ class DirectClient {
   std::vector<std::optional<Pending>> slots_{cached_write_slot + 1};
   std::vector<uint32_t> free_slots_;
   std::deque<Pending> queued_;  // Until the batching point, and while every slot is in use.
+  // For each read that is queued or sent, those that wait for the next request.
+  std::map<ReadKey, decltype(Pending::completions)> next_reads_;
   std::unique_ptr<Timer> send_timer_;
 };
 

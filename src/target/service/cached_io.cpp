@@ -8,6 +8,21 @@
 #include "target/fencing/mirrored_io.h"
 
 namespace fencevol {
+namespace {
+
+// What the busiest disks may add to the delay of a commit.
+constexpr Duration commit_queue_delay = 1500us;
+
+}  // namespace
+
+CachedIo::CachedIo(EventLoop& loop, PrimaryLog& log, const LockMaster& locks, SpaceAccount* space,
+                   HostSender& sender)
+    : loop_(loop),
+      log_(log),
+      locks_(locks),
+      space_(space),
+      sender_(sender),
+      rate_(loop, commit_queue_delay) {}
 
 Status CachedIo::handle_read(HostId host, const ReadRequest& request) {
   if (!locks_.holds_lock(host, request.blocks, LockMode::shared)) {
@@ -81,11 +96,17 @@ void CachedIo::on_commit() {
   const LogPosition position = log_.get_committed_position();
   const auto end = std::ranges::find_if(
       pending_writes_, [&](const PendingWrite& write) { return write.lsn > position.lsn; });
+  const TimePoint now = loop_.get_time();
   uint64_t block_count = 0;
+  const PendingWrite* newest_write = nullptr;
   for (auto write = pending_writes_.begin(); write != end; ++write) {
     block_count += write->block_count;
+    newest_write = write->is_duplicate ? newest_write : &*write;
   }
-  CommitNotice notice{.position = position};
+  if (space_ != nullptr && newest_write != nullptr) {
+    rate_.record_delay(newest_write->arrival_time, now, now - newest_write->arrival_time);
+  }
+  CommitNotice notice{.position = position, .block_interval = rate_.get_block_interval()};
   if (space_ != nullptr) {
     space_->commit_blocks(block_count);
   }
@@ -94,6 +115,7 @@ void CachedIo::on_commit() {
       continue;
     }
     notice.sequence = write->sequence;
+    notice.commit_delay = now - write->arrival_time;
     notice.credit += space_ == nullptr ? 0 : space_->grant_credit(write->host, write->block_count);
     if (std::next(write) == end || std::next(write)->host != write->host) {
       sender_.send_message(write->host, notice);
@@ -131,7 +153,7 @@ Status CachedIo::append_record(HostIdentity host, uint64_t sequence, RecordBody 
     space_->spend_credit(host.host, block_count);
   }
   pending_writes_.push_back({log_.get_state().position.lsn, host.host, session_numbers_[host.host],
-                             sequence, block_count});
+                             sequence, block_count, loop_.get_time(), is_duplicate});
   if (is_duplicate) {
     on_commit();
   }

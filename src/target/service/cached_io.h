@@ -4,6 +4,7 @@
 #include <deque>
 #include <set>
 
+#include "runtime/loop/rate_controller.h"
 #include "target/locks/lock_master.h"
 #include "target/space/space_account.h"
 
@@ -11,9 +12,9 @@ namespace fencevol {
 
 class CachedIo {
  public:
-  // `space` is null on the metadata shard, whose space is reserved.
-  CachedIo(PrimaryLog& log, const LockMaster& locks, SpaceAccount* space, HostSender& sender)
-      : log_(log), locks_(locks), space_(space), sender_(sender) {}
+  // `space` is null on the metadata shard, whose space is reserved and whose rate has no limit.
+  CachedIo(EventLoop& loop, PrimaryLog& log, const LockMaster& locks, SpaceAccount* space,
+           HostSender& sender);
 
   Status handle_read(HostId host, const ReadRequest& request);
   Status handle_write(HostIdentity host, WriteRequest& request);
@@ -39,16 +40,20 @@ class CachedIo {
     uint64_t session_number = 0;
     uint64_t sequence = 0;
     uint64_t block_count = 0;
+    TimePoint arrival_time;
+    bool is_duplicate = false;
   };
 
   bool is_block_lost(BlockIndex block, const Error& read_error) const;
   Status append_record(HostIdentity host, uint64_t sequence, RecordBody body, ByteView data);
   bool is_covered_by_locks(HostId host, const RecordBody& body) const;
 
+  EventLoop& loop_;
   PrimaryLog& log_;
   const LockMaster& locks_;
   SpaceAccount* space_;
   HostSender& sender_;
+  RateController rate_;
   boost::unordered_flat_map<HostId, uint64_t> session_numbers_;
   boost::unordered_flat_map<HostId, uint64_t> pending_read_counts_;  // Of all sessions.
   std::deque<PendingWrite> pending_writes_;

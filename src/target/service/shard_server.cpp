@@ -41,7 +41,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
         advisory_locks_(context.loop, sessions_),
         space_(context.loop, log, sessions_),
         metadata_space_(log, locks_, sessions_),
-        cached_io_(log, locks_, is_data_shard() ? &space_ : nullptr, sessions_),
+        cached_io_(context.loop, log, locks_, is_data_shard() ? &space_ : nullptr, sessions_),
         direct_(context.loop, log, locks_, space_, sessions_),
         fencer_(
             context, shard, log, [this] { direct_.append_batch(); },

@@ -7,9 +7,6 @@ namespace {
 // The group of host 0 floods. Its neighbour uses `extent`.
 class Flood : public ShardFixture {
  protected:
-  static constexpr HostSettings defaults;
-  static constexpr uint64_t flood_window_blocks = defaults.flood_window / block_size;
-
   void start_host(const HostSettings& settings = {}) {
     start_cluster(settings);
     neighbour = get_volume().create_write_group(nullptr);
@@ -41,58 +38,9 @@ class Flood : public ShardFixture {
     }
   }
 
-  // Returns the number of new blocks that `start` sends before any of them commits.
-  uint64_t count_blocks_in_flight(Callback<> start) {
-    MemoryLog& log = get_data_log();
-    log.hold_commits(true);
-    const uint64_t committed_count = log.get_live_block_count();
-    start();
-    simulator.run_for(10ms);
-    log.hold_commits(false);
-    return log.get_live_block_count() - committed_count;
-  }
-
-  uint64_t count_flushed_blocks_in_flight() {
-    return count_blocks_in_flight([this] { start_flush(0); });
-  }
-
   const Bytes block_data = Bytes(block_size, 2);
   std::unique_ptr<WriteGroup> neighbour;
 };
-
-TEST_F(Flood, ADiskWithoutAnActiveNeighbourHasTheWholeWindow) {
-  start_host();
-  save_neighbour_block();
-  simulator.run_for(2s);
-  write_flood(16);
-  EXPECT_EQ(count_flushed_blocks_in_flight(), defaults.writeback_window / block_size);
-}
-
-TEST_F(Flood, AShortBurstHasTheWholeWindow) {
-  start_host();
-  save_neighbour_block();
-  write_flood(2);
-  EXPECT_EQ(count_flushed_blocks_in_flight(), defaults.writeback_window / block_size);
-}
-
-TEST_F(Flood, TheFlushOfABacklogYieldsToANeighbourThatOnlyReads) {
-  start_host();
-  write_flood(16);
-  simulator.run_for(2s);
-  get_volume().record_read(*neighbour);
-  EXPECT_EQ(count_flushed_blocks_in_flight(), flood_window_blocks);
-  wait_for_result(start_flush(0));
-  EXPECT_EQ(get_data_log().get_live_block_count(), 16 * blocks_per_extent);
-}
-
-TEST_F(Flood, AFloodWithoutABacklogYields) {
-  start_host();
-  save_neighbour_block();
-  write_flood(16);
-  wait_for_result(start_flush(0));
-  ASSERT_TRUE(write_bytes(0, 0, Bytes(extent_size, 1), {data_shard, 17}));
-  EXPECT_EQ(count_flushed_blocks_in_flight(), flood_window_blocks);
-}
 
 TEST_F(Flood, ANeighbourSavesAWriteWhileTheFloodWaitsAtTheDirtyLimit) {
   start_host({.dirty_limit = 16 * mebibyte});
@@ -112,7 +60,8 @@ TEST_F(Flood, ANeighbourSavesAWriteWhileTheFloodWaitsAtTheDirtyLimit) {
   const auto flush = start_neighbour_flush();
   simulator.run_for(5ms);
   get_data_log().commit_records(SIZE_MAX);
-  EXPECT_EQ(get_data_log().get_live_block_count() - committed_count, flood_window_blocks + 1);
+  EXPECT_EQ(get_data_log().get_live_block_count() - committed_count,
+            HostSettings{}.writeback_window / block_size + 1);
   wait_for_result(flush);
   EXPECT_FALSE(last_write->has_value());
 }

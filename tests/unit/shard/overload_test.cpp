@@ -60,7 +60,7 @@ TEST_F(Overload, SimultaneousFlushesShareALimitOfWritesInFlight) {
     hosts[0].volume->flush(*group, [&] { ++flushed_count; });
   }
   simulator.run_for(50ms);
-  EXPECT_EQ(get_data_log().count_uncommitted_bytes(), 3 * window_blocks * block_size);
+  EXPECT_EQ(get_data_log().count_uncommitted_bytes(), 2 * window_blocks * block_size);
   get_data_log().hold_commits(false);
   EXPECT_TRUE(simulator.run_until([&] { return flushed_count == group_count; }));
 }
@@ -140,7 +140,7 @@ TEST_F(RecallBacklog, SurvivesTheDestructionOfItsGroup) {
 
 TEST_F(Overload, AHeavyWriterResumesWhileLightWritersKeepTheBudgetFull) {
   constexpr uint32_t limit_blocks = 256;
-  start_cluster({.dirty_limit = limit_blocks * block_size, .writeback_window = block_size});
+  start_cluster({.dirty_limit = limit_blocks * block_size, .writeback_window = 32 * block_size});
   get_data_log().hold_commits(true);
   ASSERT_TRUE(write_bytes(0, 0, Bytes(limit_blocks / 2 * block_size, 1)));
 
@@ -159,9 +159,31 @@ TEST_F(Overload, AHeavyWriterResumesWhileLightWritersKeepTheBudgetFull) {
   const auto heavy_write = start_group_write(*hosts[0].group, 0, blocks_per_extent - 1);
   for (int commit_count = 0; commit_count < 16; ++commit_count) {
     start_light_writes(64);
-    run_slow_commit();
+    simulator.run_for(50ms);
+    get_data_log().commit_records(SIZE_MAX);  // Two windows.
   }
   EXPECT_TRUE(heavy_write->has_value());
+}
+
+// The first request may have been served before the write, so the later reads must not share it.
+TEST_F(Overload, DirectReadsOfOneRangeShareTheNextRequest) {
+  start_cluster();
+  std::vector<Bytes> results;
+  const auto start_read = [&] {
+    hosts[0].volume->execute_direct(extent, {0, 1}, DirectRead{},
+                                    [&](const Result<Bytes>& data) { results.push_back(*data); });
+  };
+  MemoryLog& log = get_data_log();
+  start_read();
+  ASSERT_TRUE(simulator.run_until([&] { return log.read_count == 1; }));
+  log.get_blocks()[0] = Bytes(block_size, 7);
+  for (int index = 0; index < 999; ++index) {
+    start_read();
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return results.size() == 1000; }));
+  EXPECT_EQ(log.read_count, 2);
+  EXPECT_EQ(results.front(), Bytes{0});
+  EXPECT_EQ(std::ranges::count(results, Bytes{7}), 999);
 }
 
 TEST_F(Overload, APrimaryThatReadsABacklogOfWritesStaysReachable) {

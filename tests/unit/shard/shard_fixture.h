@@ -162,6 +162,8 @@ class MemoryLog final : public PrimaryLog {
     service = create_service(*this, lease, std::make_shared<View>(view));
   }
 
+  size_t count_uncommitted_records() const { return tail_.size(); }
+
   size_t count_uncommitted_bytes() const {
     size_t byte_count = 0;
     for (const auto& [header, data] : tail_) {
@@ -245,6 +247,7 @@ class ShardFixture : public testing::Test {
   struct Host {
     std::unique_ptr<Volume> volume;
     std::unique_ptr<WriteGroup> group;
+    EventLoop* loop = nullptr;
   };
 
   ~ShardFixture() override {
@@ -271,11 +274,11 @@ class ShardFixture : public testing::Test {
       restart_primary(ShardId{shard}, true);
     }
     for (uint32_t index = 0; index < host_count; ++index) {
-      auto volume =
-          create_volume(simulator.start_process(config.hosts[index].name).get_context(),
-                        {HostId{index}, HostEpoch{1}}, lease, std::make_shared<View>(view));
+      const NodeContext context = simulator.start_process(config.hosts[index].name).get_context();
+      auto volume = create_volume(context, {HostId{index}, HostEpoch{1}}, lease,
+                                  std::make_shared<View>(view));
       auto group = volume->create_write_group(nullptr);
-      hosts.push_back({std::move(volume), std::move(group)});
+      hosts.push_back({std::move(volume), std::move(group), &context.loop});
     }
   }
 

@@ -1,0 +1,224 @@
+// Under overload the busiest disks wait and the others do not, whichever hosts they are on.
+#include <random>
+
+#include "shard_fixture.h"
+
+namespace fencevol {
+namespace {
+
+// The data shard's log writes one batch at a time to a disk with a latency and a bandwidth.
+class FairShare : public ShardFixture {
+ protected:
+  // Saves groups of blocks that arrive at random, or without a pause if `write_rate` is zero.
+  struct Disk {
+    Volume* volume = nullptr;
+    std::unique_ptr<WriteGroup> group;
+    ExtentIndex first_extent = 0;
+    double write_rate = 0;  // Blocks per second.
+    uint32_t group_block_count = 0;
+    std::unique_ptr<Timer> timer;
+    uint32_t next_block = 0;
+    uint32_t pending_count = 0;
+    uint64_t saved_block_count = 0;
+    std::vector<Duration> latencies;
+  };
+
+  static constexpr uint32_t extents_per_disk = 8;
+  static constexpr uint32_t max_pending_count = 64;
+
+  void SetUp() override {
+    start_cluster();
+    get_data_log().hold_commits(true);
+    batch_timer = get_loop().create_timer([this] { finish_batch(); });
+    finish_batch();
+  }
+
+  void TearDown() override {
+    disks.clear();
+    batch_timer.reset();
+  }
+
+  EventLoop& get_loop() { return target->get_context().loop; }
+
+  void finish_batch() {
+    MemoryLog& log = get_data_log();
+    if (batch_record_count > 0) {
+      log.commit_records(batch_record_count);
+    }
+    batch_record_count = log.count_uncommitted_records();
+    const int64_t block_count = log.count_uncommitted_bytes() / block_size;
+    batch_timer->start(
+        batch_record_count == 0 ? 20us : disk_latency + Duration(1s) * block_count / disk_rate);
+  }
+
+  Disk& add_disk(size_t host, double write_rate, uint32_t group_block_count) {
+    Disk& disk = disks.emplace_back();
+    disk.volume = hosts[host].volume.get();
+    disk.group = disk.volume->create_write_group(nullptr);
+    disk.first_extent = disks.size() * extents_per_disk;
+    disk.write_rate = write_rate;
+    disk.group_block_count = group_block_count;
+    disk.timer = hosts[host].loop->create_timer([this, &disk] { save_blocks(disk); });
+    schedule_arrival(disk);
+    return disk;
+  }
+
+  void schedule_arrival(Disk& disk) {
+    const double mean_seconds = disk.write_rate == 0 ? 0 : disk.group_block_count / disk.write_rate;
+    disk.timer->start(std::chrono::duration_cast<Duration>(
+        1s * mean_seconds * std::exponential_distribution<>()(random)));
+  }
+
+  void save_blocks(Disk& disk) {
+    if (disk.write_rate != 0) {
+      schedule_arrival(disk);
+    }
+    if (disk.pending_count == max_pending_count) {
+      return;
+    }
+    ++disk.pending_count;
+    const uint32_t block = disk.next_block;
+    disk.next_block = (block + disk.group_block_count) % (extents_per_disk * blocks_per_extent);
+    const auto finish = [this, &disk, start_time = get_loop().get_time()] {
+      --disk.pending_count;
+      disk.saved_block_count += disk.group_block_count;
+      disk.latencies.push_back(get_loop().get_time() - start_time);
+      if (disk.write_rate == 0) {
+        schedule_arrival(disk);
+      }
+    };
+    disk.volume->write(*disk.group, {data_shard, disk.first_extent + block / blocks_per_extent},
+                       block % blocks_per_extent * block_size,
+                       ByteView(data).first(disk.group_block_count * block_size),
+                       [&disk, finish](const Status&) { disk.volume->flush(*disk.group, finish); });
+  }
+
+  // One sixth of the main job: 17,500 blocks per second, of which four disks write 40%.
+  void add_fleet() {
+    for (size_t index = 0; index < 400; ++index) {
+      add_disk(index % host_count, index < busy_disk_count ? 1750 : 26.5, 4);
+    }
+  }
+
+  void measure(Duration warmup_time, Duration duration) {
+    simulator.run_for(warmup_time);
+    for (Disk& disk : disks) {
+      disk.saved_block_count = 0;
+      disk.latencies.clear();
+    }
+    simulator.run_for(duration);
+    measured_seconds = std::chrono::duration<double>(duration).count();
+  }
+
+  // In milliseconds, over the disks from index `first`.
+  double get_p99(size_t first) const {
+    std::vector<Duration> latencies;
+    for (size_t index = first; index < disks.size(); ++index) {
+      latencies.insert(latencies.end(), disks[index].latencies.begin(),
+                       disks[index].latencies.end());
+    }
+    std::ranges::sort(latencies);
+    return latencies.at(latencies.size() * 99 / 100) / 1.0ms;
+  }
+
+  double get_rate(const Disk& disk) const { return disk.saved_block_count / measured_seconds; }
+
+  double get_total_rate() const {
+    double rate = 0;
+    for (const Disk& disk : disks) {
+      rate += get_rate(disk);
+    }
+    return rate;
+  }
+
+  LinkConditions& get_link_conditions(size_t host) {
+    return simulator.get_network()
+        .get_link(simulator.get_machine(fmt::format("host-{}", host)), target->get_machine())
+        .conditions;
+  }
+
+  static constexpr size_t busy_disk_count = 4;
+
+  Duration disk_latency = 200us;
+  int64_t disk_rate = 250'000;  // Blocks per second.
+  size_t batch_record_count = 0;
+  double measured_seconds = 0;
+  const Bytes data = Bytes(extent_size, 1);
+  std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is deterministic.
+  std::unique_ptr<Timer> batch_timer;
+  std::deque<Disk> disks;
+};
+
+TEST_F(FairShare, NoDiskIsLimitedWithoutAnOverload) {
+  add_fleet();
+  measure(500ms, 1s);
+  EXPECT_GT(get_total_rate(), 16'500);
+  EXPECT_LT(get_p99(0), 2);
+}
+
+TEST_F(FairShare, OnlyTheBusiestDisksWaitForAnOverloadedDisk) {
+  disk_rate = 15'000;
+  add_fleet();
+  measure(1s, 4s);
+  EXPECT_LT(get_p99(busy_disk_count), 10);
+  EXPECT_GT(get_total_rate(), 0.85 * disk_rate);
+  for (size_t index = 1; index < busy_disk_count; ++index) {
+    EXPECT_NEAR(get_rate(disks[index]) / get_rate(disks[0]), 1, 0.1);
+  }
+}
+
+TEST_F(FairShare, OnlyTheBusiestDisksWaitForAnOverloadedLink) {
+  constexpr int64_t link_rate = 14'000;
+  get_link_conditions(0).bytes_per_second = link_rate * block_size;
+  for (size_t index = 0; index < 400; ++index) {
+    add_disk(0, index < busy_disk_count ? 1750 : 26.5, 4);
+  }
+  measure(1s, 4s);
+  EXPECT_LT(get_p99(busy_disk_count), 10);
+  EXPECT_GT(get_total_rate(), 0.9 * link_rate);
+}
+
+TEST_F(FairShare, TheLimitEndsWithTheOverload) {
+  disk_rate = 15'000;
+  add_fleet();
+  simulator.run_for(1s);
+  disk_rate = 250'000;
+  measure(300ms, 1s);
+  EXPECT_GT(get_total_rate(), 16'500);
+  EXPECT_LT(get_p99(0), 2);
+}
+
+TEST_F(FairShare, BulkWritersOfOtherHostsShareTheDiskAndDelayNoSmallWrite) {
+  disk_rate = 50'000;
+  for (size_t index = 0; index < busy_disk_count; ++index) {
+    add_disk(index == 0 ? 0 : 1, 0, blocks_per_extent);
+  }
+  add_disk(2, 200, 1);
+  measure(2500ms, 2s);
+  EXPECT_LT(get_p99(busy_disk_count), 10);
+  // Commits without a queue leave the disk idle during the round trip and each batch's latency.
+  EXPECT_GT(get_total_rate(), 0.75 * disk_rate);
+  EXPECT_NEAR(get_rate(disks[0]) / get_rate(disks[1]), 1, 0.2);
+}
+
+TEST_F(FairShare, AnAlmostIdleNeighbourDoesNotSlowABulkWriterOnALongLink) {
+  get_link_conditions(0).min_latency = get_link_conditions(0).max_latency = 2ms;
+  const Disk& writer = add_disk(0, 0, blocks_per_extent);
+  measure(100ms, 500ms);
+  const double sole_rate = get_total_rate();
+  add_disk(0, 10, 1);
+  measure(500ms, 500ms);
+  EXPECT_GT(get_rate(writer), 0.95 * sole_rate);
+}
+
+// A higher latency first looks like a queue.
+TEST_F(FairShare, ABulkWriterRegainsItsWindowOnADiskThatHasBecomeSlow) {
+  add_disk(0, 0, blocks_per_extent);
+  simulator.run_for(100ms);
+  disk_latency = 20ms;
+  measure(6s, 2s);
+  EXPECT_GT(get_total_rate(), 0.4 * blocks_per_extent / 0.021);
+}
+
+}  // namespace
+}  // namespace fencevol
