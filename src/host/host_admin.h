@@ -51,6 +51,12 @@ struct SetDiskPolicyRequest {
   DiskSettings settings;
 };
 
+struct SetDiskLimitsRequest {
+  using Response = std::monostate;
+  std::string name;
+  DiskLimitsChange change;
+};
+
 struct DescribeDiskRequest {
   using Response = DiskDescription;
   std::string name;
@@ -128,7 +134,8 @@ using HostAdminRequest =
                  LocateExtentsRequest, RenameDiskRequest, SetDiskPolicyRequest, DescribeDiskRequest,
                  HostStatisticsRequest, ReleaseDiskRequest, RepairMetadataRequest,
                  FindDiskPairRequest, CreateSnapshotsRequest, DeleteSnapshotsRequest,
-                 RollBackRequest, CloneRequest, ListSnapshotsRequest, ImportDifferenceRequest>;
+                 RollBackRequest, CloneRequest, ListSnapshotsRequest, ImportDifferenceRequest,
+                 SetDiskLimitsRequest>;
 using HostAdminResponse =
     std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport, HostReadiness,
                  std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics,

@@ -393,6 +393,9 @@ void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAd
           [&](SetDiskPolicyRequest& change) {
             disks.set_policy(std::move(change.name), change.settings, finish, cancellation);
           },
+          [&](SetDiskLimitsRequest& request) {
+            disks.set_limits(std::move(request.name), request.change, finish, cancellation);
+          },
           [&](DescribeDiskRequest& query) {
             disks.describe_disk(std::move(query.name), finish_scan, scan_cancellation);
           },

@@ -137,14 +137,25 @@ Task<Status> rename_disk(AdminContext context, std::string name, std::string new
   return send_change(context, RenameDiskRequest{std::move(name), std::move(new_name)}, timeout);
 }
 
-Task<Status> set_disk_policy(AdminContext context, std::vector<std::string> names,
-                             DiskSettings settings, Duration timeout) {
+Task<Status> change_disks(AdminContext context, std::vector<std::string> names,
+                          DiskSettings settings, DiskLimitsChange limits, Duration timeout) {
   for (size_t index = 0; index < names.size(); ++index) {
-    const SetDiskPolicyRequest request{names[index], settings};
-    if (const Status status = co_await send_change(context, request, timeout); !status) {
-      co_return add_error_context(fmt::format("cannot set the policy of '{}', after {} of {} disks",
-                                              names[index], index, names.size()),
-                                  status);
+    const auto describe_failure = [&](std::string_view setting, const Status& status) {
+      return add_error_context(fmt::format("cannot set the {} of '{}', after {} of {} disks",
+                                           setting, names[index], index, names.size()),
+                               status);
+    };
+    if (settings.policy || settings.is_write_through) {
+      const SetDiskPolicyRequest request{names[index], settings};
+      if (const Status status = co_await send_change(context, request, timeout); !status) {
+        co_return describe_failure("policy", status);
+      }
+    }
+    if (!limits.is_empty()) {
+      const SetDiskLimitsRequest request{names[index], limits};
+      if (const Status status = co_await send_change(context, request, timeout); !status) {
+        co_return describe_failure("limits", status);
+      }
     }
   }
   co_return {};
@@ -219,7 +230,9 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
   }
   const DiskUsers users = co_await find_disk_users(context, name);
   const char* policy = disk->policy == DiskPolicy::single_writer ? "single-writer" : "shared";
+  const DiskLimits& limits = disk->limits;
   if (format == OutputFormat::json) {
+    const auto format_limit = [](uint64_t limit) { return limit == 0 ? Json() : Json(limit); };
     print_json({{"name", disk->info.name},
                 {"size", disk->info.size},
                 {"id", disk->info.id},
@@ -228,6 +241,8 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
                 {"layer_count", disk->layer_count},
                 {"policy", policy},
                 {"write_through", disk->info.is_write_through},
+                {"iops_limit", format_limit(limits.requests_per_second)},
+                {"bandwidth_limit", format_limit(limits.bytes_per_second)},
                 {"last_writer_host", disk->writer_host.empty() ? Json() : Json(disk->writer_host)},
                 {"open_hosts", users.hosts},
                 {"attachments", users.attachments},
@@ -246,6 +261,12 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
       {"writes", disk->info.is_write_through ? "write-through" : "write-back"},
       {"pair", std::to_string(to_integer(*pair))},
       {"open on", users.hosts.empty() ? "-" : fmt::to_string(fmt::join(users.hosts, ", "))}};
+  if (limits.requests_per_second != 0) {
+    table.push_back({"IOPS limit", std::to_string(limits.requests_per_second)});
+  }
+  if (limits.bytes_per_second != 0) {
+    table.push_back({"bandwidth limit", format_rounded_size(limits.bytes_per_second) + "/s"});
+  }
   for (const Json& attachment : users.attachments) {
     table.push_back(
         {"attachment", fmt::format("{} on {}: {}", attachment.value("token", ""),

@@ -17,8 +17,8 @@ Task<Status> resize_disk(AdminContext context, std::string name, uint64_t size, 
 Task<Status> rename_disk(AdminContext context, std::string name, std::string new_name,
                          Duration timeout);
 // Changes the disks in the order of `names`, and stops at the first error.
-Task<Status> set_disk_policy(AdminContext context, std::vector<std::string> names,
-                             DiskSettings settings, Duration timeout);
+Task<Status> change_disks(AdminContext context, std::vector<std::string> names,
+                          DiskSettings settings, DiskLimitsChange limits, Duration timeout);
 // Sends a ReleaseDiskRequest to every host. An unreachable host causes only a warning.
 Task<Status> release_disk(AdminContext context, std::string name, Duration timeout);
 

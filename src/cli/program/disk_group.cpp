@@ -7,6 +7,15 @@
 namespace fencevol {
 namespace {
 
+Result<uint64_t> parse_bandwidth_limit(const std::string& text) {
+  Result<uint64_t> limit = parse_size(text);
+  if (limit && *limit != 0 && *limit < DiskLimits::min_bytes_per_second) {
+    return make_error(ErrorCode::invalid_argument, "{} bytes per second is below the minimum of {}",
+                      *limit, format_size(DiskLimits::min_bytes_per_second));
+  }
+  return limit;
+}
+
 class DiskGroup final : public CommandGroup {
  public:
   explicit DiskGroup(CommandLine& line) : line_(line) {
@@ -62,9 +71,9 @@ class DiskGroup final : public CommandGroup {
     rename.add_option("NEW_NAME", new_name_)->required();
 
     CLI::App& set = line_.add_admin_command(
-        disk, "set", "Change the policy or the write mode of disks that no host has open",
+        disk, "set", "Change the policy or write mode of closed disks, or any disk's limits",
         [this](AdminContext context) {
-          return set_disk_policy(context, names_, settings_, line_.get_timeout());
+          return change_disks(context, names_, settings_, limits_, line_.get_timeout());
         });
     set.add_option("NAME", names_)->required();
     line_.add_policy_flags(set);
@@ -75,12 +84,15 @@ class DiskGroup final : public CommandGroup {
            "--write-back", [this] { settings_.is_write_through = false; },
            "Cache writes until a flush or the write-back; the default for a new disk")
         ->excludes(write_through);
+    add_limit_options(set);
     set.parse_complete_callback([this, &set] {
       if (set.count("--single-writer") + set.count("--shared") > 0) {
         settings_.policy = line_.get_policy();
       }
-      if (!settings_.policy && !settings_.is_write_through) {
-        throw CLI::RequiredError("--write-through, --write-back, --single-writer or --shared");
+      if (!settings_.policy && !settings_.is_write_through && limits_.is_empty()) {
+        throw CLI::RequiredError(
+            "--iops-limit, --bandwidth-limit, --write-through, --write-back, --single-writer or "
+            "--shared");
       }
     });
 
@@ -173,6 +185,19 @@ class DiskGroup final : public CommandGroup {
         ->transform(make_unit_transformer(parse_size));
   }
 
+  void add_limit_options(CLI::App& command) {
+    command
+        .add_option("--iops-limit", limits_.requests_per_second,
+                    "Reads, writes and trims per second on each host; 0 removes the limit")
+        ->type_name("COUNT")
+        ->check(CLI::Range(int64_t{0}, int64_t{1'000'000'000}));
+    command
+        .add_option("--bandwidth-limit", limits_.bytes_per_second,
+                    "Bytes read and written per second on each host; 0 removes the limit")
+        ->type_name("SIZE")
+        ->transform(make_unit_transformer(parse_bandwidth_limit));
+  }
+
   CommandLine& line_;
   std::string name_;
   std::string new_name_;
@@ -182,6 +207,7 @@ class DiskGroup final : public CommandGroup {
   bool is_full_copy_ = false;
   CloneRequest clone_request_;
   DiskSettings settings_;
+  DiskLimitsChange limits_;
   ImageOptions image_options_;
 };
 

@@ -85,6 +85,11 @@ class DiskManagerImpl final : public DiskManager {
                   std::move(done));
   }
 
+  void set_limits(std::string name, DiskLimitsChange change, Callback<Status> done,
+                  Cancellation cancellation) override {
+    start_request(set_limits(std::move(name), change, std::move(cancellation)), std::move(done));
+  }
+
   void describe_disk(std::string name, Callback<Result<DiskDescription>> done,
                      Cancellation cancellation) override {
     start_request(describe_disk(std::move(name), std::move(cancellation)), std::move(done));
@@ -374,6 +379,16 @@ class DiskManagerImpl final : public DiskManager {
     co_return record.map([](const WriterRecord& value) { return value.grant_revision; });
   }
 
+  Task<Status> set_limits(std::string name, DiskLimitsChange change, Cancellation cancellation) {
+    const Result<uint64_t> disk_id =
+        co_await maintenance_.set_limits(std::move(name), change, std::move(cancellation));
+    if (!disk_id) {
+      co_return forward_error(disk_id);
+    }
+    co_await writers_.announce_change(*disk_id);
+    co_return {};
+  }
+
   Task<Result<DiskDescription>> describe_disk(std::string name, Cancellation cancellation) {
     const Result<CatalogEntry> disk = co_await inspection_.catalog.find_export(name);
     if (!disk) {
@@ -407,7 +422,8 @@ class DiskManagerImpl final : public DiskManager {
                              *allocated_size,
                              header.writer.open_number != 0 && host != nullptr ? host->name : "",
                              suspended_hosts,
-                             static_cast<uint32_t>(chain->layer_ids.size())};
+                             static_cast<uint32_t>(chain->layer_ids.size()),
+                             header.limits};
     });
   }
 

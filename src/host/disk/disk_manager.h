@@ -15,6 +15,7 @@
 #include "host/disk/access/client_traits.h"
 #include "host/disk/access/read_set.h"
 #include "host/disk/catalog/snapshot_requests.h"
+#include "host/disk/disk_limits.h"
 #include "host/disk/disk_range.h"
 #include "protocol/export_name.h"
 
@@ -46,6 +47,7 @@ struct DiskDescription {
   std::string writer_host;      // Of the newest writer under the policy; empty if there is none.
   std::vector<std::string> suspended_hosts;  // Their clients of the disk wait for their restart.
   uint32_t layer_count = 1;
+  DiskLimits limits;
 };
 
 // What the single-writer policy knows about one client process and one disk. It is part of the
@@ -126,6 +128,11 @@ class DiskHandle {
   virtual Status check_staleness() const { return {}; }
   // For an abandoned stop; it needs no lease. Whether the disk's writes on this host are committed.
   virtual bool check_writes_committed() { return false; }
+
+  // Charges a request to the disk's limits, before any of it starts. If the result is false, repeat
+  // the call after `handler` has run. That must not call the handle.
+  virtual bool try_admit_request(uint64_t /*byte_count*/) { return true; }
+  virtual void set_admission_handler(Callback<> /*handler*/) {}
 
   virtual void read(uint64_t offset, MutableByteView output, Callback<Status> done) = 0;
   // As Volume::verify_stored_blocks(), for a range that read() has returned.
@@ -261,6 +268,9 @@ class DiskManager {
                            Cancellation cancellation = {}) = 0;
   // A change fails with ErrorCode::busy if a host has the disk open.
   virtual void set_policy(std::string name, DiskSettings settings, Callback<Status> done,
+                          Cancellation cancellation = {}) = 0;
+  // Completes when every host that has the disk open applies the new limits, or is fenced.
+  virtual void set_limits(std::string name, DiskLimitsChange change, Callback<Status> done,
                           Cancellation cancellation = {}) = 0;
   virtual void describe_disk(std::string name, Callback<Result<DiskDescription>> done,
                              Cancellation cancellation = {}) = 0;

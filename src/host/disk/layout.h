@@ -15,6 +15,7 @@
 #include "host/disk/attachment/attachment_record.h"
 #include "host/disk/attachment/plain_host_record.h"
 #include "host/disk/catalog/catalog_entry.h"
+#include "host/disk/disk_limits.h"
 #include "host/disk/disk_manager.h"
 #include "protocol/stamp_table.h"
 
@@ -192,6 +193,8 @@ struct DiskHeader {
   bool is_policy_declared = false;
   PlainHostRecord plain_hosts;
   bool is_write_through = false;
+  DiskLimits limits;
+  uint64_t limits_revision = 0;
 };
 
 // A header block also holds a copy of the disk's CatalogEntry, from which a lost page is rebuilt.

@@ -79,6 +79,7 @@ Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSo
         }
       })) {
   if (disk != nullptr) {
+    disk->set_admission_handler([this] { control_.schedule_progress(); });
     disk->set_wait_cancellation([this] { return is_stopped_ || !submission_waiters_.empty(); });
     disk->set_submission_barrier(
         [this](bool is_same_disk, Callback<> done) { run_barrier(is_same_disk, std::move(done)); });
@@ -204,6 +205,9 @@ bool Transmission::start_request(ByteView& input) {
   if (applications_ && header.magic == request_magic && is_application_command(header.command)) {
     return start_application_request(header, input);
   }
+  if (!try_admit_request(header)) {
+    return block_input();
+  }
   input = input.subspan(sizeof(header));
   if (header.magic != request_magic || header.command == command_disconnect) {
     if (header.magic != request_magic) {
@@ -256,6 +260,15 @@ bool Transmission::start_request(ByteView& input) {
     current_request_ = request;
   }
   return true;
+}
+
+// A request that is too long fails, and must not leave a debt.
+bool Transmission::try_admit_request(const RequestHeader& header) {
+  if (disk_ == nullptr || (header.command != command_read && !modifies_disk(header.command))) {
+    return true;
+  }
+  const bool has_data = has_buffer(header.command) && header.length <= max_payload_size;
+  return disk_->try_admit_request(has_data ? header.length.value() : 0);
 }
 
 Status Transmission::check_request(const RequestHeader& header) {

@@ -118,6 +118,7 @@ class Transmission {
   bool skip_failed_request(ByteView& input);
   bool block_input();
 
+  bool try_admit_request(const RequestHeader& header);
   Status check_request(const RequestHeader& header);
   // These take a valid request, and return false if it needs operations.
   bool try_read_at_once(const RequestHeader& header);

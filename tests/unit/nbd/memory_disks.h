@@ -103,6 +103,9 @@ class MemoryDiskManager final : public DiskManager {
   }
   void rename_disk(std::string, std::string, Callback<Status>, Cancellation) override { abort(); }
   void set_policy(std::string, DiskSettings, Callback<Status>, Cancellation) override { abort(); }
+  void set_limits(std::string, DiskLimitsChange, Callback<Status>, Cancellation) override {
+    abort();
+  }
   void get_write_revision(uint64_t, Callback<Result<uint64_t>>) override { abort(); }
   void describe_disk(std::string, Callback<Result<DiskDescription>>, Cancellation) override {
     abort();

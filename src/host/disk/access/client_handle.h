@@ -44,6 +44,14 @@ class ClientHandle final : public DiskHandle {
   }
   bool check_writes_committed() override;
 
+  bool try_admit_request(uint64_t byte_count) override {
+    DiskThrottle* throttle = permit_.find_throttle();
+    return throttle == nullptr || throttle->try_admit_request(throttle_client_, byte_count);
+  }
+  void set_admission_handler(Callback<> handler) override {
+    throttle_client_.set_admission_handler(std::move(handler));
+  }
+
   void read(uint64_t offset, MutableByteView output, Callback<Status> done) override;
   void verify_stored_range(uint64_t offset, uint64_t length, Callback<Status> done) override;
   void write(uint64_t offset, ByteView data, Callback<Status> done) override;
@@ -134,6 +142,7 @@ class ClientHandle final : public DiskHandle {
   uint64_t operation_count_ = 0;
   bool is_closing_ = false;
   Callback<> on_closed_;
+  DiskThrottle::Client throttle_client_;
   std::deque<Request> requests_;
   std::vector<Request*> free_requests_;
   TaskScope tasks_;

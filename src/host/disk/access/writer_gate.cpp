@@ -405,7 +405,21 @@ void WriterPermit::flush_stale_writes() {
   });
 }
 
+void WriterGate::apply_limits(const DiskHeader& header) {
+  if (header.limits_revision <= limits_revision_) {
+    return;
+  }
+  limits_revision_ = header.limits_revision;
+  if (!throttle_ && header.limits != DiskLimits{}) {
+    throttle_ = std::make_unique<DiskThrottle>(table_.loop_);
+  }
+  if (throttle_) {
+    throttle_->set_limits(header.limits);
+  }
+}
+
 void WriterGate::apply_record(const DiskHeader& header) {
+  apply_limits(header);
   const WriterRecord& record = header.writer;
   if (record.revision <= record_.revision) {
     return;

@@ -16,6 +16,7 @@
 
 #include "host/disk/access/client_claims.h"
 #include "host/disk/access/client_summary_store.h"
+#include "host/disk/access/disk_throttle.h"
 #include "host/disk/access/open_disk_table.h"
 #include "host/disk/attachment/attachment_claims.h"
 #include "host/disk/catalog/catalog.h"
@@ -116,6 +117,8 @@ class WriterPermit {
   // of the claim for a crash.
   Task<Status> record_source_close();
 
+  // Null unless the disk has had a limit since its open.
+  DiskThrottle* find_throttle() const;
   bool is_disk_shared() const;
   bool may_write() const { return may_write_; }
   bool is_stale() const { return state_->is_superseded != 0; }
@@ -266,6 +269,7 @@ class WriterGate {
   friend class WriterPermit;
   friend class WriterTable;
 
+  void apply_limits(const DiskHeader& header);
   bool is_superseded(const WriterState& state) const;
   bool has_revoked_writes() const;
   // Revokes every permission to write, after a failed read of a header that has changed.
@@ -282,6 +286,8 @@ class WriterGate {
   const uint64_t disk_id_;
   WriterRecord record_;
   AttachmentRecord attachments_;  // From the header of `record_`.
+  uint64_t limits_revision_ = 0;
+  std::unique_ptr<DiskThrottle> throttle_;
   bool is_record_outdated_ = false;
   uint64_t invalidation_count_ = 0;
   std::vector<Callback<>> record_waiters_;
@@ -291,5 +297,9 @@ class WriterGate {
   uint64_t running_takeover_count_ = 0;
   Condition takeover_finished_;
 };
+
+inline DiskThrottle* WriterPermit::find_throttle() const {
+  return gate_->throttle_.get();
+}
 
 }  // namespace fencevol

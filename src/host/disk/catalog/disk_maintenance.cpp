@@ -284,6 +284,29 @@ Task<Status> DiskMaintenance::set_policy(std::string name, DiskSettings settings
   co_return co_await catalog_.set_policy(entry->id, settings, cancellation);
 }
 
+Task<Result<uint64_t>> DiskMaintenance::set_limits(std::string name, DiskLimitsChange change,
+                                                   Cancellation cancellation) {
+  AdvisoryLockGuard disk_lock;
+  const Result<CatalogEntry> entry = co_await lock_disk(disk_lock, std::move(name));
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  Status status = co_await confirm_change(cancellation);
+  if (!status) {
+    co_return forward_error(status);
+  }
+  const auto updated = co_await catalog_.update_header(entry->id, [&](DiskHeader& header) {
+    status = cancellation.check_caller();
+    if (status) {
+      header.limits = change.apply_to(header.limits);
+      ++header.limits_revision;
+    }
+  });
+  co_return updated.and_then([&](const DiskHeader&) { return status; }).map([&] {
+    return entry->id;
+  });
+}
+
 Task<Status> DiskMaintenance::finish_interrupted_cleanups() {
   const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
   if (!entries) {

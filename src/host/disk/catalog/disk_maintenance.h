@@ -41,6 +41,9 @@ class DiskMaintenance {
   // As DiskManager::check_names_are_free().
   Task<Status> check_names_are_free(std::vector<std::string> names, bool may_wait);
   Task<Status> set_policy(std::string name, DiskSettings settings, Cancellation cancellation);
+  // Returns the disk's id. The caller announces the change.
+  Task<Result<uint64_t>> set_limits(std::string name, DiskLimitsChange change,
+                                    Cancellation cancellation);
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
   Task<Status> finish_interrupted_cleanups();
   Status validate_size(uint64_t size) const;

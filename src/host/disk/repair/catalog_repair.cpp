@@ -305,9 +305,12 @@ Task<Status> CatalogRepair::repair_header(const CatalogEntry& entry) {
   header.apply_default_policy();
   const bool has_policy = header.is_in_use && header.id == entry.id;
   if (!has_policy || is_block_damaged(pin->get_bytes())) {
+    const DiskLimits limits = has_policy ? header.limits : DiskLimits{};
     header =
         make_rebuilt_header(entry.id, has_policy ? header.writer.policy : DiskPolicy::single_writer,
                             get_block_version(pin->get_bytes()) + 1);
+    header.limits = limits;
+    header.limits_revision = header.writer.revision;
     rebuilt_disk_ids_.push_back(entry.id);
     report_.actions.push_back(fmt::format(
         "rebuilt the header of disk '{}'{}", entry.name,
