@@ -70,6 +70,9 @@ are history; [docs/](../docs/) describes the present.
 - [slow-disk](slow-disk.md): The tail of a long run, and compaction while the disk is slow
 - [failover-stalls](failover-stalls.md): The stalls at the failure of a target or a host
 - [isolation](isolation.md): The tail beside a disk that floods, during a resync, and under overload
+- [fair-scheduler](fair-scheduler.md): One rate for each disk, in place of the write-back's windows
+- [resync-under-load](resync-under-load.md): A resync beside a writer that is faster than the link
+- [disk-limits](disk-limits.md): Where a disk's IOPS and bandwidth limits are enforced
 - [silent-host](silent-host.md): What waits for a silent host, and `ENOSPC` in the failure scenarios
 - [runtime-io](runtime-io.md): Streams and files on io_uring
 - [polling](polling.md): Polling before sleeping

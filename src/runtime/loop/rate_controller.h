@@ -30,6 +30,9 @@ class RateController {
   // A request that started at `start_time` has completed at `now`, and spent `delay` on the path.
   void record_delay(TimePoint start_time, TimePoint now, Duration delay);
   BlockInterval get_block_interval() const { return block_interval_; }
+  Duration get_target_delay() const;
+  // The same grant, for a sender that limits its blocks in flight. It is zero during a probe.
+  uint64_t get_window_block_count() const { return probe_ ? 0 : static_cast<uint64_t>(window_); }
 
  private:
   struct Probe {
@@ -40,7 +43,6 @@ class RateController {
   // At this window there is no limit.
   static constexpr double max_window = 512;
 
-  Duration get_target_delay() const;
   void finish_round(Duration delay);
   void update_window(Duration delay);
   void start_probe_if_due();

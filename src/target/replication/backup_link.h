@@ -39,6 +39,10 @@ class BackupLink {
   bool is_required() const { return is_required_; }
   // The highest LSN that this peer allows the primary to commit.
   Lsn get_commit_limit() const;
+  // As PrimaryLog::get_block_interval(), for this peer.
+  BlockInterval get_block_interval() const {
+    return resync_ && !is_rejoin_deferred() ? resync_->get_block_interval() : BlockInterval{};
+  }
   // The peer is in sync, responsive and not stopping since that time.
   std::optional<TimePoint> get_stable_since() const;
   // As Acknowledgement::accepts_hand_over.

@@ -68,6 +68,14 @@ Lsn Primary::append(std::vector<AppliedRequest> requests, RecordBody body, Bytes
   return lsn;
 }
 
+Duration Primary::get_block_interval() const {
+  Duration interval{};
+  for (const auto& link : links_) {
+    interval = std::max(interval, link->get_block_interval());
+  }
+  return interval;
+}
+
 void Primary::on_durable() {
   advance_commit();
   continue_quota_request();

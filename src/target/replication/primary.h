@@ -40,6 +40,7 @@ class Primary final : public PrimaryLog {
   bool has_min_copies() const override {
     return !is_only_store_lost_ && core_.view->has_min_copies(core_.shard);
   }
+  Duration get_block_interval() const override;
   Lsn append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) override;
   void read(const BlockSet& blocks, Callback<const Result<BlockData>&> done) override;
   BlockMask get_mapped_blocks(ExtentIndex extent) const override {

@@ -23,6 +23,8 @@ class PrimaryLog {
   // has had too few for the whole shard epoch. read() then also returns newer versions.
   virtual LogPosition get_committed_position() const = 0;
   virtual bool has_min_copies() const { return true; }
+  // The rate for each disk at which a resyncing target can follow; see RateController.
+  virtual Duration get_block_interval() const { return {}; }
 
   // Orders a record, writes it locally and ships it. Never calls the service.
   virtual Lsn append(std::vector<AppliedRequest> requests, RecordBody body, Bytes data) = 0;

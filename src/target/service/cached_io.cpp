@@ -106,7 +106,9 @@ void CachedIo::on_commit() {
   if (space_ != nullptr && newest_write != nullptr) {
     rate_.record_delay(newest_write->arrival_time, now, now - newest_write->arrival_time);
   }
-  CommitNotice notice{.position = position, .block_interval = rate_.get_block_interval()};
+  CommitNotice notice{
+      .position = position,
+      .block_interval = std::max(rate_.get_block_interval(), log_.get_block_interval())};
   if (space_ != nullptr) {
     space_->commit_blocks(block_count);
   }

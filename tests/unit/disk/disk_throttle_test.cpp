@@ -69,7 +69,7 @@ TEST_F(DiskThrottleTest, AnIdleDiskSavesOnlyTheBurst) {
 TEST_F(DiskThrottleTest, ConnectionsShareTheLimitAndOutliveOneThatCloses) {
   throttle.set_limits({.requests_per_second = 300});
   for (int index = 0; index < 3; ++index) {
-    add_connection(block_size);
+    add_connection(4 * kibibyte);
   }
   simulator.run_for(1s);
   for (const Connection& connection : connections) {

@@ -2,7 +2,8 @@
 //
 // Copied data shares the source's thread and the joiner's log with the foreground. While the shard
 // is busy, a small window bounds the latency that the copy adds. An overload would then stop the
-// copy, so it is also entitled to a share of the bytes that the foreground commits.
+// copy, so it is also entitled to a share of the bytes that the foreground commits. Each block that
+// the shard gains entitles it to two in all, so it ends within about twice the initial live blocks.
 #pragma once
 
 #include <algorithm>
@@ -20,20 +21,30 @@ class CopyPacer {
     uint32_t read_block_count = 0;
   };
 
-  void record_foreground_bytes(uint64_t byte_count, TimePoint now) {
+  // `new_byte_count` of these bytes have added to the live blocks.
+  void record_foreground_bytes(uint64_t byte_count, TimePoint now, uint64_t new_byte_count = 0) {
     foreground_rate_.record_blocks(byte_count / block_size, now);
-    token_bytes_ = std::min(token_bytes_ + byte_count / share_divisor, burst_limits.window_bytes);
+    const uint64_t share = (byte_count - new_byte_count) / share_divisor + 2 * new_byte_count;
+    token_bytes_ = std::min(token_bytes_ + share, burst_limits.window_bytes);
   }
 
   void record_copied_bytes(uint64_t byte_count) {
     token_bytes_ -= std::min(token_bytes_, byte_count);
   }
 
-  Limits get_limits(TimePoint now) const {
+  // `granted_bytes` is the window of JoinerRate.
+  Limits get_limits(TimePoint now, uint64_t granted_bytes = UINT64_MAX) const {
     if (token_bytes_ >= busy_limits.window_bytes) {
       return burst_limits;
     }
-    return foreground_rate_.is_rate_exceeded(now) ? busy_limits : idle_limits;
+    if (foreground_rate_.is_rate_exceeded(now)) {
+      return busy_limits;
+    }
+    if (granted_bytes >= idle_limits.window_bytes) {
+      return idle_limits;
+    }
+    return {std::max(granted_bytes, busy_limits.window_bytes), busy_limits.pending_read_count,
+            busy_limits.read_block_count};
   }
 
  private:

@@ -95,6 +95,7 @@ uint64_t ResyncSource::get_remaining_bytes() const {
 
 void ResyncSource::on_progress(CopyProgress durable) {
   durable_ = durable;
+  joiner_rate_.record_durable_bytes(durable.copied_bytes + durable.forwarded_bytes);
   resume_if_due();
 }
 
@@ -179,7 +180,7 @@ bool ResyncSource::is_window_open(const CopyPacer::Limits& limits) const {
 void ResyncSource::continue_copy() {
   const TimePoint now = core_.get_time();
   for (int step = 0; step < max_steps_per_iteration; ++step) {
-    const CopyPacer::Limits limits = pacer_.get_limits(now);
+    const CopyPacer::Limits limits = pacer_.get_limits(now, joiner_rate_.get_window_bytes());
     if (!is_window_open(limits) || is_awaiting_mapped_blocks_) {
       return;
     }
@@ -402,11 +403,20 @@ std::vector<BlockSet> ResyncSource::abandon_unreadable_blocks() {
   return blocks;
 }
 
+// The store counts a whole batch at its commit, so its first records are taken for the new ones.
+uint64_t ResyncSource::take_new_bytes(ByteView data) {
+  const uint64_t live_count = core_.store.get_live_block_count();
+  const uint64_t previous_count = std::min(known_block_count_, live_count);
+  known_block_count_ = std::min(live_count, previous_count + data.size() / block_size);
+  return (known_block_count_ - previous_count) * block_size;
+}
+
 void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
+  const uint64_t new_byte_count = take_new_bytes(data);
   if (is_suspended_) {
     return;
   }
-  pacer_.record_foreground_bytes(data.size(), core_.get_time());
+  pacer_.record_foreground_bytes(data.size(), core_.get_time(), new_byte_count);
   copy_timer_->start_unless_pending({});
   const Lsn lsn = header.position.lsn;
   if (const auto* write = std::get_if<WriteBlocks>(&header.body)) {
@@ -419,6 +429,7 @@ void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
   } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
     forward_blocks({.blocks = zero->blocks, .source_lsn = lsn});
   } else if (const auto* reserve = std::get_if<ReserveBlocks>(&header.body)) {
+    known_block_count_ = core_.store.get_live_block_count();  // They have no data to copy.
     forward_blocks(
         {.blocks = reserve->blocks, .source_lsn = lsn, .reserved = reserve->blocks.mask});
   }
@@ -445,10 +456,12 @@ void ResyncSource::forward_blocks(CopyBlocks message) {
 
 void ResyncSource::count_streamed_record(ByteView data) {
   sent_.forwarded_bytes += data.size() + message_overhead;
+  joiner_rate_.record_sent_bytes(get_sent_bytes());
 }
 
 void ResyncSource::send_blocks(CopyBlocks message, uint64_t& byte_count) {
   byte_count += message.contents.data.size() + message_overhead;
+  joiner_rate_.record_sent_bytes(get_sent_bytes());
   core_.statistics.resync_sent_bytes += message.contents.data.size();
   message.quota = std::max(core_.store.get_committed_state().quota.granted_count,
                            core_.store.get_live_block_count());

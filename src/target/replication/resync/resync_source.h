@@ -33,6 +33,7 @@
 #include "target/replication/repair/block_repairer.h"
 #include "target/replication/resync/backlog_limiter.h"
 #include "target/replication/resync/copy_pacer.h"
+#include "target/replication/resync/joiner_rate.h"
 
 namespace fencevol {
 
@@ -64,6 +65,10 @@ class ResyncSource {
   bool is_complete() const;
   // Commits wait for the joiner; see BacklogLimiter.
   bool is_blocking_commits() const;
+  // The rate that each disk is granted. A suspended copy slows no disk.
+  BlockInterval get_block_interval() const {
+    return is_suspended_ ? BlockInterval{} : joiner_rate_.get_block_interval();
+  }
   uint64_t get_sent_bytes() const { return sent_.copied_bytes + sent_.forwarded_bytes; }
   // An estimate that counts every live block as changed.
   uint64_t get_remaining_bytes() const;
@@ -103,6 +108,7 @@ class ResyncSource {
   void finish_read(std::list<PendingRead>::iterator read, const RepairedRead& result);
   // Returns the blocks of `unreadable` whose read must be repeated.
   BlockMask record_read_result(const BlockSet& blocks, BlockMask unreadable);
+  uint64_t take_new_bytes(ByteView data);
   void forward_blocks(CopyBlocks message);
   void send_blocks(CopyBlocks message, uint64_t& byte_count);
 
@@ -118,6 +124,9 @@ class ResyncSource {
   bool is_suspended_ = false;
   Pass pass_{};
   CopyPacer pacer_;
+  JoinerRate joiner_rate_{core_.context.loop};
+  // The live blocks that take_new_bytes() has accounted for.
+  uint64_t known_block_count_ = core_.store.get_live_block_count();
   std::optional<ExtentIndex> next_scan_start_;
   std::deque<BlockSet> scanned_extents_;  // With the blocks that the pass considers.
   bool is_comparing_lists_ = false;       // In the current pass.

@@ -1,0 +1,61 @@
+#include "target/replication/resync/joiner_rate.h"
+
+#include <algorithm>
+
+#include "protocol/geometry.h"
+
+namespace fencevol {
+namespace {
+
+// Well above the pauses of a healthy log, which must not slow any disk.
+constexpr Duration queue_delay = 10ms;
+constexpr Duration send_time_resolution = 100us;
+// A shorter queue may be one write after an idle time, when the delivery rate means nothing.
+constexpr uint64_t min_limited_queue_bytes = 2 * mebibyte;
+
+}  // namespace
+
+JoinerRate::JoinerRate(const EventLoop& loop) : loop_(loop), controller_(loop, queue_delay) {}
+
+void JoinerRate::record_sent_bytes(uint64_t byte_count) {
+  const TimePoint now = loop_.get_time();
+  if (!sends_.empty() && now - sends_.back().time < send_time_resolution) {
+    sends_.back().end_byte_count = byte_count;
+  } else {
+    sends_.push_back({now, byte_count, durable_byte_count_});
+  }
+}
+
+void JoinerRate::record_durable_bytes(uint64_t byte_count) {
+  durable_byte_count_ = byte_count;
+  std::optional<Send> send;
+  for (; !sends_.empty() && sends_.front().end_byte_count <= byte_count; sends_.pop_front()) {
+    send = sends_.front();
+  }
+  if (!send) {
+    return;
+  }
+  const TimePoint now = loop_.get_time();
+  controller_.record_delay(send->time, now, now - send->time);
+  const auto block_count =
+      static_cast<int64_t>((byte_count - send->durable_byte_count) / block_size);
+  delivery_interval_ = (now - send->time) / std::max<int64_t>(block_count, 1);
+}
+
+// The controller learns of a queue only when it has drained, and a fast writer fills seconds of a
+// slow link meanwhile. So a disk gets at most the delivery rate, divided by the queue's excess.
+BlockInterval JoinerRate::get_block_interval() const {
+  const uint64_t queue_bytes =
+      sends_.empty() ? 0 : sends_.back().end_byte_count - durable_byte_count_;
+  const Duration drain_time = delivery_interval_ * static_cast<int64_t>(queue_bytes / block_size);
+  const int64_t excess_factor =
+      queue_bytes < min_limited_queue_bytes ? 0 : drain_time / controller_.get_target_delay();
+  return std::clamp(delivery_interval_ * excess_factor, controller_.get_block_interval(),
+                    RateController::max_block_interval);
+}
+
+uint64_t JoinerRate::get_window_bytes() const {
+  return controller_.get_window_block_count() * block_size;
+}
+
+}  // namespace fencevol

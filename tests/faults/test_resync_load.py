@@ -1,0 +1,53 @@
+"""A resync ends beside a closed-loop writer that is faster than the link between the targets."""
+
+import nbd
+
+from clients import connect_handle, map_extents, read_range
+from harness import MIB, wait_until
+from proxy import Conditions
+from store_files import stop_second_target
+
+DISK_SIZE = 768 * MIB
+
+
+def make_extent(index):
+    return bytes([1 + index % 255]) * MIB
+
+
+def is_redundant(cluster):
+    return cluster.get_status()["health"] == "redundant"
+
+
+def test_resync_ends_before_a_writer_of_new_blocks_fills_its_disk(unstarted_cluster, target_links):
+    """The writer's bytes are bounded by the ratio of its rate to the copy's, on any machine."""
+    cluster = unstarted_cluster
+    settings = [*target_links.settings, "data_shard_count=1"]
+    cluster.start_cluster(host_count=1, store_size="1G", settings=settings)
+    handle = connect_handle(cluster.hosts[0], cluster.create_disk(DISK_SIZE))
+    map_extents(handle, DISK_SIZE)
+    stop_second_target(cluster)
+    written_count = 0
+
+    def write_extent():
+        nonlocal written_count
+        handle.pwrite(make_extent(written_count), written_count * MIB, nbd.CMD_FLAG_FUA)
+        written_count += 1
+
+    for _ in range(32):
+        write_extent()
+    target_links.set_conditions(Conditions(bytes_per_second=30 * MIB))
+    joiner = cluster.targets[1]
+    joiner.start_process()
+
+    def has_copy_started():
+        return cluster.get_node_status(joiner)["resync_copied_bytes"] > MIB or is_redundant(cluster)
+
+    wait_until(has_copy_started, "the resync has copied 1 MiB")
+    while not is_redundant(cluster):
+        assert (written_count + 8) * MIB <= DISK_SIZE, "the writer has outrun the copy"
+        for _ in range(8):
+            write_extent()
+    target_links.set_conditions(Conditions())
+    cluster.run_cli("check")
+    for index in range(written_count):
+        assert read_range(handle, index * MIB, MIB) == make_extent(index)

@@ -1,0 +1,82 @@
+// A resync shares a full link with a writer that obeys the granted rate, as a host does.
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "idle_cluster.h"
+
+namespace fencevol {
+namespace {
+
+struct Load {
+  uint64_t link_bytes_per_second = 0;
+  bool writes_new_blocks = false;
+};
+
+class ResyncBesideABulkWriter : public testing::TestWithParam<Load> {
+ protected:
+  static constexpr uint32_t initial_extent_count = 32;
+  static constexpr uint32_t extent_count = 400;
+  static constexpr uint64_t blocks_per_write = 64;
+
+  void SetUp() override {
+    exclude_target_0(cluster);
+    write_blocks(cluster, 0, initial_extent_count * blocks_per_extent);
+    cluster.get_network()
+        .get_link(cluster.get_machine(1), cluster.get_machine(0))
+        .conditions.bytes_per_second = GetParam().link_bytes_per_second;
+    cluster.start_target(0);
+    ASSERT_TRUE(cluster.wait_until(
+        [&] { return cluster.collect_statistics(1)[data_shard].resync_sent_bytes > mebibyte; }));
+  }
+
+  Duration get_time() { return cluster.get_simulator().get_time(); }
+  bool is_in_sync() { return cluster.get_view().shards[data_shard].in_sync.size() == 2; }
+
+  // Waits for the commit, and then for the granted rate or at least for that of 500 MB/s.
+  void write_next_blocks() {
+    const uint64_t end_block =
+        (GetParam().writes_new_blocks ? extent_count : 1) * blocks_per_extent;
+    std::vector<BlockIndex> blocks(blocks_per_write);
+    std::iota(blocks.begin(), blocks.end(),
+              (initial_extent_count * blocks_per_extent + written_count) % end_block);
+    written_count += blocks_per_write;
+    const TimePoint start_time(get_time());
+    get_service(cluster).write_blocks(blocks);
+    const PrimaryLog& log = get_service(cluster).get_log();
+    ASSERT_TRUE(cluster.get_simulator().run_until(
+        [&] { return log.get_committed_position() == log.get_state().position; }));
+    const Duration commit_delay = TimePoint(get_time()) - start_time;
+    max_commit_delay = std::max(max_commit_delay, commit_delay);
+    const Duration interval = std::max<Duration>(log.get_block_interval(), 8us);
+    cluster.run_for(std::max<Duration>(interval * blocks_per_write - commit_delay, 0s));
+  }
+
+  TestCluster cluster{make_idle_options(extent_count, gibibyte)};
+  uint64_t written_count = 0;
+  Duration max_commit_delay{};
+};
+
+TEST_P(ResyncBesideABulkWriter, EndsAndDelaysNoCommit) {
+  const Duration start_time = get_time();
+  while (!is_in_sync() &&
+         written_count < (extent_count - initial_extent_count) * blocks_per_extent) {
+    write_next_blocks();
+  }
+  const double seconds = (get_time() - start_time) / 1.0s;
+  const double link_bytes = seconds * GetParam().link_bytes_per_second;
+  RecordProperty("duration_ms", static_cast<int>(1000 * seconds));
+  ASSERT_TRUE(is_in_sync());
+  EXPECT_LT(max_commit_delay / 1ms, 100);
+  EXPECT_LT(link_bytes, 4 * initial_extent_count * extent_size);
+  EXPECT_GT(written_count * block_size, link_bytes / 6) << "half of the writer's share of a third";
+  cluster.verify_replicas();
+}
+
+INSTANTIATE_TEST_SUITE_P(Resync, ResyncBesideABulkWriter,
+                         testing::Values(Load{10'000'000, true}, Load{10'000'000, false},
+                                         Load{30'000'000, true}, Load{30'000'000, false},
+                                         Load{125'000'000, true}, Load{125'000'000, false}));
+
+}  // namespace
+}  // namespace fencevol
