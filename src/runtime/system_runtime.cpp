@@ -44,6 +44,7 @@ class SystemLoop final : public EventLoop {
   uint64_t get_random() override { return random_(); }
 
   void set_poll_time(Duration poll_time) override { reactor_.set_poll_time(poll_time); }
+  Duration get_longest_turn() const override { return reactor_.get_longest_turn(); }
 
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override {
     return std::make_unique<ReactorTimer>(reactor_, std::move(on_expiry));

@@ -384,6 +384,8 @@ Json convert_store_statistics(const StoreStatistics& store) {
           {"compaction_bytes", store.compaction_bytes},
           {"compaction_read_bytes", store.compaction_read_bytes},
           {"checkpoint_bytes", store.checkpoint_bytes},
+          {"prewrite_bytes", store.prewrite_bytes},
+          {"prewrite_read_bytes", store.prewrite_read_bytes},
           {"checkpoint_count", store.checkpoint_count},
           {"log_write_count", store.log_write_count},
           {"total_log_write_time_ns", store.total_log_write_time.count()},

@@ -178,6 +178,9 @@ void add_replica(MetricSet& metrics, const ReplicaStatistics& replica) {
                     report.resync_remaining_bytes, labels);
   metrics.add_gauge("fencevol_target_disk_stall_seconds", "Time since a pending write's progress.",
                     report.disk_stall, labels);
+  metrics.add_gauge("fencevol_target_longest_turn_seconds",
+                    "Longest recent iteration of the event loop of the shard's thread.",
+                    replica.longest_turn, labels);
   metrics.add_counter("fencevol_target_appended_bytes_total", "Data appended to the shard's log.",
                       replica.appended_bytes, labels);
   metrics.add_counter("fencevol_target_read_bytes_total", "Data read for hosts.",
@@ -197,8 +200,15 @@ void add_role_metrics(MetricSet& metrics, const TargetStatisticsResponse& target
                     store.capacity_block_count * block_size);
   for (const auto& [cause, bytes] :
        {std::pair("log", store.log_bytes), std::pair("compaction", store.compaction_bytes),
-        std::pair("checkpoint", store.checkpoint_bytes)}) {
+        std::pair("checkpoint", store.checkpoint_bytes),
+        std::pair("prewrite", store.prewrite_bytes)}) {
     metrics.add_counter("fencevol_store_written_bytes_total", "Bytes written to the disk.", bytes,
+                        {{"cause", cause}});
+  }
+  for (const auto& [cause, bytes] : {std::pair("compaction", store.compaction_read_bytes),
+                                     std::pair("prewrite", store.prewrite_read_bytes)}) {
+    metrics.add_counter("fencevol_store_background_read_bytes_total",
+                        "Bytes that the store has read for its own use.", bytes,
                         {{"cause", cause}});
   }
   metrics.add_counter("fencevol_store_log_writes_total", "Durable writes of the log.",

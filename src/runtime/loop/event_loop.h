@@ -58,6 +58,9 @@ class EventLoop {
   // While most events arrive within `poll_time` of the last one, the loop polls for that long
   // before it sleeps, which saves the wake-up. An idle loop does not poll. The default is zero.
   virtual void set_poll_time(Duration /*poll_time*/) {}
+  // Returns the duration of the longest iteration of the last 15 to 30 s, without its wait for
+  // events. An event that arrives during an iteration waits for its end.
+  virtual Duration get_longest_turn() const { return {}; }
 
   virtual std::unique_ptr<Timer> create_timer(Callback<> on_expiry) = 0;
 

@@ -94,6 +94,7 @@ void Reactor::run_iteration() {
   inline_send_count_ = 0;
   batching_timers_.splice(batching_timers_.end(), next_batching_timers_);
   poll_ring();
+  const TimePoint start_time = read_boot_clock();
   for (size_t count = ring_->get_completion_count(); count != 0 && !has_failed(); --count) {
     ring_->dispatch_completion();
   }
@@ -106,6 +107,8 @@ void Reactor::run_iteration() {
   }
   run_receive_timers();  // Before the output phase, whose multishot receives can take every buffer.
   run_timers(output_timers_);
+  const TimePoint end_time = read_boot_clock();
+  longest_turn_.record_sample(end_time - start_time, end_time);
 }
 
 bool Reactor::try_count_inline_send() {

@@ -13,6 +13,7 @@
 
 #include "base/posix.h"
 #include "runtime/loop/event_loop.h"
+#include "runtime/loop/recent_maximum.h"
 #include "runtime/loop/ring.h"
 #include "runtime/net/byte_queue.h"
 #include "runtime/net/local_input_budget.h"
@@ -104,6 +105,7 @@ class Reactor {
   bool has_failed() const { return has_failed_.load(std::memory_order_relaxed); }
 
   void set_poll_time(Duration poll_time) { poll_time_ = poll_time; }
+  Duration get_longest_turn() const { return longest_turn_.get_maximum(); }
   void run_iteration();
   // Thread-safe.
   void post(Callback<> callback);
@@ -142,6 +144,7 @@ class Reactor {
   int inline_send_count_ = 0;
   bool is_early_submission_requested_ = false;
   Duration poll_time_{};
+  RecentMaximum longest_turn_{15s};
   uint32_t short_waits_ = 0;  // One bit for each recent wait: whether it ended within poll_time_.
 
   boost::intrusive::multiset<ReactorTimer, boost::intrusive::constant_time_size<false>> timers_;

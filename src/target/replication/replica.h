@@ -41,7 +41,11 @@ class Replica {
     return primary_ ? primary_->abandon_resync_blocks() : std::vector<BlockSet>{};
   }
   ShardId get_shard() const { return core_.shard; }
-  const ReplicaStatistics& get_statistics() const { return core_.statistics; }
+  ReplicaStatistics get_statistics() const {
+    ReplicaStatistics statistics = core_.statistics;
+    statistics.longest_turn = core_.context.loop.get_longest_turn();
+    return statistics;
+  }
   // Null unless this target serves the shard.
   ShardService* get_service() const { return primary_ ? primary_->get_service() : nullptr; }
 

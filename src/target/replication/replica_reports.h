@@ -38,6 +38,7 @@ struct ReplicaStatistics {
   uint64_t resync_sent_bytes = 0;
   uint64_t repaired_block_count = 0;
   uint64_t unrepaired_block_count = 0;
+  Duration longest_turn{};  // See EventLoop::get_longest_turn().
 };
 
 }  // namespace fencevol

@@ -77,6 +77,8 @@ class GroupedStore final : public Store {
                                .segment_count = layout.segment_count - layout.get_first_segment(),
                                .free_segment_count = shared_.pool.get_free_count(),
                                .capacity_block_count = layout.get_capacity_block_count(),
+                               .prewrite_bytes = prewriter_.get_written_bytes(),
+                               .prewrite_read_bytes = prewriter_.get_read_bytes(),
                                .unreadable_block_count = file_->get_unreadable_block_count()};
     for (const auto& group : groups_) {
       group->add_statistics(statistics);

@@ -47,7 +47,10 @@ struct StoreStatistics {
   uint64_t log_bytes = 0;
   uint64_t compaction_bytes = 0;
   uint64_t checkpoint_bytes = 0;
-  uint64_t compaction_read_bytes = 0;  // From the disk.
+  uint64_t prewrite_bytes = 0;
+  // Bytes read from the disk.
+  uint64_t compaction_read_bytes = 0;
+  uint64_t prewrite_read_bytes = 0;
   uint64_t checkpoint_count = 0;
   uint64_t log_write_count = 0;
   Duration total_log_write_time{};

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <thread>
 
+#include "runtime/loop/recent_maximum.h"
 #include "runtime/process.h"
 #include "unit/runtime/system_fixture.h"
 
@@ -61,6 +62,23 @@ TEST_F(LoopTest, TimerMayDestroyItselfAndStillUseItsCaptures) {
   });
   timer->start(0s);
   wait_until([&] { return result.size() == 100; });
+}
+
+TEST_F(LoopTest, LongestTurnIncludesACallback) {
+  loop->post([] { std::this_thread::sleep_for(20ms); });
+  run_iteration();
+  EXPECT_GE(loop->get_longest_turn(), 20ms);
+}
+
+TEST(RecentMaximumTest, SampleCountsForOneToTwoPeriods) {
+  RecentMaximum maximum(10s);
+  maximum.record_sample(9ms, TimePoint(109s));
+  maximum.record_sample(2ms, TimePoint(119s));
+  EXPECT_EQ(maximum.get_maximum(), 9ms);
+  maximum.record_sample(1ms, TimePoint(120s));
+  EXPECT_EQ(maximum.get_maximum(), 2ms);
+  maximum.record_sample(1us, TimePoint(140s));
+  EXPECT_EQ(maximum.get_maximum(), 1us);
 }
 
 Task<> yield_forever(EventLoop& loop) {

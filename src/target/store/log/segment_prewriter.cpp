@@ -94,12 +94,14 @@ Task<Status> SegmentPrewriter::prewrite_segment(SegmentPool::RawSegment segment)
 Task<Status> SegmentPrewriter::prewrite_piece(Location location, bool& has_zeros) {
   if (!has_zeros) {
     const AlignedBuffer stored = co_await file_->read_blocks(location, piece_block_count_);
+    read_bytes_ += stored.get_bytes().size();
     if (!has_zero_sector(stored.get_bytes())) {
       co_return {};
     }
     has_zeros = true;
   }
   co_await file_->write_blocks(location, pattern_.get_bytes());
+  written_bytes_ += pattern_.get_bytes().size();
   co_return {};
 }
 

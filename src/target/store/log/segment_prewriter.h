@@ -18,6 +18,9 @@ class SegmentPrewriter {
   Task<> prewrite_segments();
   // Called when SegmentPool::count_missing_prewritten() may have become positive.
   void notify_demand() { has_work_.notify_all(); }
+  // Thread-safe.
+  uint64_t get_written_bytes() const { return written_bytes_; }
+  uint64_t get_read_bytes() const { return read_bytes_; }
 
  private:
   bool is_store_idle();
@@ -32,6 +35,8 @@ class SegmentPrewriter {
   const uint32_t piece_block_count_;
   AlignedBuffer pattern_;
   std::unique_ptr<StoreFile> file_;  // Its writes use `pattern_`.
+  std::atomic<uint64_t> written_bytes_ = 0;
+  std::atomic<uint64_t> read_bytes_ = 0;
   uint64_t log_write_count_ = 0;
   TimePoint log_write_time_;
   Condition has_work_;
