@@ -25,6 +25,10 @@ class Timer {
   // Replaces any pending expiry. A zero `delay` costs no system call: the callback runs after the
   // current batch of events and before stream output is sent, which makes it the batching point.
   virtual void start(Duration delay) = 0;
+  // The same, but expires in the first iteration that has no other work, or else after `max_delay`.
+  // One such timer runs in each idle iteration, so work in short steps delays a request by one
+  // step.
+  virtual void start_when_idle(Duration max_delay) = 0;
   virtual void cancel() = 0;
   virtual bool is_pending() const = 0;
 

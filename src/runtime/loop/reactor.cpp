@@ -41,6 +41,11 @@ void ReactorTimer::start(Duration delay) {
   (has_run ? reactor_.next_batching_timers_ : reactor_.batching_timers_).push_back(*this);
 }
 
+void ReactorTimer::start_when_idle(Duration max_delay) {
+  start(std::max(max_delay, Duration(1)));
+  reactor_.idle_timers_.push_back(*this);
+}
+
 void ReactorTimer::cancel() {
   UnlinkingListHook::unlink();
   UnlinkingSetHook::unlink();
@@ -95,6 +100,10 @@ void Reactor::run_iteration() {
   batching_timers_.splice(batching_timers_.end(), next_batching_timers_);
   poll_ring();
   const TimePoint start_time = read_boot_clock();
+  if (!idle_timers_.empty() && ring_->get_completion_count() == 0 && !has_posted_callbacks_ &&
+      !has_ready_timers() && !is_timer_due(start_time) && !has_failed()) {
+    idle_timers_.front().expire();
+  }
   for (size_t count = ring_->get_completion_count(); count != 0 && !has_failed(); --count) {
     ring_->dispatch_completion();
   }
@@ -115,9 +124,13 @@ bool Reactor::try_count_inline_send() {
   return inline_send_count_++ < max_inline_send_count;
 }
 
+bool Reactor::has_ready_timers() const {
+  return !batching_timers_.empty() || !receive_timers_.empty() || !output_timers_.empty();
+}
+
 void Reactor::poll_ring() {
   arm_wakeup();
-  if (batching_timers_.empty() && receive_timers_.empty() && output_timers_.empty()) {
+  if (!has_ready_timers() && idle_timers_.empty()) {
     wait_for_event();
   } else {
     ring_->poll(false);

@@ -3,6 +3,8 @@
 //   1. one io_uring_enter, which submits and waits   4. zero-delay timers
 //   2. completions                                   5. early submission of disk requests
 //   3. posted callbacks and expired timers           6. queued receives, and stream output
+//
+// An iteration that finds no work runs one idle timer in phase 3.
 #pragma once
 
 #include <boost/intrusive/set.hpp>
@@ -70,6 +72,7 @@ class ReactorTimer final : public Timer, public UnlinkingListHook, public Unlink
       : reactor_(reactor), on_expiry_(std::move(on_expiry)) {}
 
   void start(Duration delay) override;
+  void start_when_idle(Duration max_delay) override;
   void cancel() override;
   bool is_pending() const override {
     return UnlinkingListHook::is_linked() || UnlinkingSetHook::is_linked();
@@ -124,6 +127,7 @@ class Reactor {
   Reactor(std::unique_ptr<Ring> ring, FileDescriptor wakeup_event,
           const std::atomic<bool>& has_failed);
 
+  bool has_ready_timers() const;
   void poll_ring();
   void wait_for_event();
   bool poll_until(TimePoint deadline);
@@ -152,6 +156,7 @@ class Reactor {
   TimerList next_batching_timers_;  // They have already run in this iteration.
   TimerList receive_timers_;
   TimerList output_timers_;
+  TimerList idle_timers_;  // They are in `timers_` too.
   // Stays armed across iterations, so that a wait does not program a kernel timer.
   Operation timeout_;
   TimePoint timeout_deadline_;

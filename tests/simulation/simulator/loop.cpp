@@ -31,6 +31,12 @@ class SimulatedTimer final : public Timer {
     check_deadline();
   }
 
+  // Computation takes no simulated time, so some of the calls stand in for those on a busy loop.
+  void start_when_idle(Duration max_delay) override {
+    constexpr uint32_t busy_interval = 5;
+    start(++idle_start_count_ % busy_interval == 0 ? std::max(max_delay, 1ns) : 1ns);
+  }
+
   void cancel() override {
     expiry_.cancel();
     run_event_.unlink();
@@ -58,6 +64,7 @@ class SimulatedTimer final : public Timer {
   }
 
   SimulatedLoop& loop_;
+  uint32_t idle_start_count_ = 0;
   const SimulatedClock& clock_;
   std::shared_ptr<Callback<>> on_expiry_;  // Outlives a timer that its callback destroys.
   TimePoint deadline_;

@@ -81,6 +81,31 @@ TEST(RecentMaximumTest, SampleCountsForOneToTwoPeriods) {
   EXPECT_EQ(maximum.get_maximum(), 1us);
 }
 
+TEST_F(LoopTest, IdleTimerWaitsForOtherWorkButNotForItsDeadline) {
+  int remaining_count = 10;
+  std::unique_ptr<Timer> busy_timer;
+  busy_timer = loop->create_timer([&] {
+    if (--remaining_count > 0) {
+      busy_timer->start(0s);
+    }
+  });
+  const auto idle_timer = loop->create_timer([&] { EXPECT_EQ(remaining_count, 0); });
+  idle_timer->start_when_idle(1h);
+  busy_timer->start(0s);
+  wait_until([&] { return !idle_timer->is_pending(); });
+}
+
+TEST_F(LoopTest, IdleTimerOfABusyLoopExpiresAfterItsMaximumDelay) {
+  std::unique_ptr<Timer> busy_timer;
+  busy_timer = loop->create_timer([&] { busy_timer->start(0s); });
+  busy_timer->start(0s);
+  const TimePoint start_time = loop->get_time();
+  const auto idle_timer =
+      loop->create_timer([&] { EXPECT_GE(loop->get_time() - start_time, 5ms); });
+  idle_timer->start_when_idle(5ms);
+  wait_until([&] { return !idle_timer->is_pending(); });
+}
+
 Task<> yield_forever(EventLoop& loop) {
   while (true) {
     co_await sleep_for(loop, 0s);

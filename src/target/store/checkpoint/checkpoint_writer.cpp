@@ -13,7 +13,7 @@ constexpr int64_t short_stream_sweep_ratio = 1;
 constexpr uint64_t max_short_stream_size = 128 * mebibyte;
 // The entries and blocks in one uninterrupted part of a sweep: at most 13 KiB, about 20 us.
 constexpr size_t sweep_slice_cost = 512;
-constexpr Duration sweep_slice_interval = 50us;
+constexpr Duration max_sweep_slice_delay = 200us;
 
 constexpr uint32_t pages_per_write = 64;
 // One write also holds the parity, and the last operation of the chunk, which ends beyond this
@@ -78,7 +78,7 @@ void CheckpointWriter::record_operation(const CheckpointOperation& operation) {
   if (!is_started_ || std::cmp_greater(sweep_.due_bytes, get_max_sweep_backlog(context_.layout))) {
     advance_sweep();
   } else {
-    timer_->start_unless_pending(sweep_slice_interval);
+    schedule_sweep();
   }
 }
 
@@ -112,7 +112,7 @@ Task<> CheckpointWriter::rewrite_stream() {
       request_checkpoint();
     } else if (needs_sweep && !is_sweep_due() && sealed_chunks_.empty() && !is_in_progress_) {
       sweep_.due_bytes = static_cast<int64_t>(get_max_sweep_backlog(context_.layout));
-      timer_->start_unless_pending(sweep_slice_interval);
+      schedule_sweep();
     }
     co_await sleep_for(context_.loop, poll_interval);
   }
@@ -137,6 +137,12 @@ CheckpointWriter::Chunk& CheckpointWriter::seal_chunk() {
   return chunk;
 }
 
+void CheckpointWriter::schedule_sweep() {
+  if (!timer_->is_pending()) {
+    timer_->start_when_idle(max_sweep_slice_delay);
+  }
+}
+
 void CheckpointWriter::on_timer() {
   if (is_sweep_due()) {
     advance_sweep();
@@ -145,7 +151,7 @@ void CheckpointWriter::on_timer() {
     begin_checkpoint();
   }
   if (is_sweep_due()) {
-    timer_->start_unless_pending(sweep_slice_interval);
+    schedule_sweep();
   }
 }
 

@@ -57,6 +57,7 @@ class CheckpointWriter {
   // Returns the size of the encoded operation.
   size_t append_operation(const CheckpointOperation& operation);
   Chunk& seal_chunk();
+  void schedule_sweep();
   void on_timer();
 
   void begin_sweep();

@@ -15,6 +15,8 @@ constexpr Duration max_counted_io_time = 10ms;
 // The longest computation between two iterations of the loop, with and without slack.
 constexpr Duration paced_turn_time = 50us;
 constexpr Duration max_turn_time = 1ms;
+// How long a slice waits for an idle loop while compaction has all its slack.
+constexpr Duration max_idle_wait = 400us;
 
 }  // namespace
 
@@ -43,15 +45,18 @@ Task<> CompactionPacer::pause_after_io(TimePoint start_time) const {
 void CompactionPacer::start_yield(std::coroutine_handle<> task) {
   yielding_task_ = task;
   yield_start_time_ = context_.loop.get_time();
-  yield_timer_->start(1ns);
+  idle_wait_ = std::chrono::duration_cast<Duration>(max_idle_wait * get_slack());
+  yield_timer_->start_when_idle(idle_wait_);
 }
 
-// A turn is no longer than the iteration before it, so compaction takes at most half of the thread.
+// An idle loop runs one slice at a time. On a busy one a turn is no longer than the wait before it,
+// so compaction takes at most half of the thread.
 void CompactionPacer::finish_yield() {
   const TimePoint now = context_.loop.get_time();
   const Duration yield_time = now - yield_start_time_ - 1ns;
-  turn_end_time_ =
-      now + std::min(yield_time, get_space_slack() > 0 ? paced_turn_time : max_turn_time);
+  const Duration turn_time =
+      std::min(yield_time, get_space_slack() > 0 ? paced_turn_time : max_turn_time);
+  turn_end_time_ = yield_time < idle_wait_ ? now : now + turn_time;
   yielding_task_.resume();
 }
 

@@ -1,5 +1,5 @@
 // Decides how much of the disk and of the group's thread compaction may use. Both serve the log
-// too, so compaction works in short steps while it keeps up, and takes more as free space falls.
+// too, so compaction uses idle time while it keeps up, and takes more as free space falls.
 #pragma once
 
 #include "runtime/loop/task.h"
@@ -49,6 +49,7 @@ class CompactionPacer {
   const GroupContext& context_;
   TimePoint turn_end_time_;
   TimePoint yield_start_time_;
+  Duration idle_wait_{};
   std::coroutine_handle<> yielding_task_;
   std::unique_ptr<Timer> yield_timer_;
 };
