@@ -63,6 +63,11 @@ class StoreFile {
   // If set, only reads apply it, so that an earlier release can read what is written.
   void set_writes_zeros(bool value) { writes_zeros_ = value; }
 
+  // Whether `blocks` equal their stored form.
+  bool is_stored_unchanged(ByteView blocks) const {
+    return !zero_pattern_ || !zero_pattern_->has_exchanged_sector(blocks);
+  }
+
   File& get_file() const { return *file_; }
   const std::string& get_path() const { return context_.node.store_path; }
   uint64_t get_size() const { return file_->get_size(); }

@@ -19,6 +19,15 @@ bool is_sector_equal(const uint8_t* sector, const Sector& expected) {
          std::memcmp(sector, expected.data(), expected.size()) == 0;
 }
 
+bool has_sector(ByteView blocks, const Sector& expected) {
+  for (size_t offset = 0; offset < blocks.size(); offset += store_sector_size) {
+    if (is_sector_equal(&blocks[offset], expected)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 ZeroPattern::ZeroPattern(StoreNonce nonce) {
@@ -37,6 +46,10 @@ bool ZeroPattern::exchange_sectors(MutableByteView blocks) const {
     }
   }
   return has_changed;
+}
+
+bool ZeroPattern::has_exchanged_sector(ByteView blocks) const {
+  return has_sector(blocks, zero_sector) || has_sector(blocks, pattern_);
 }
 
 SectorMask ZeroPattern::decode_block(MutableByteView block) const {
@@ -61,12 +74,7 @@ void ZeroPattern::fill_sectors(MutableByteView block, SectorMask sectors) const 
 }
 
 bool has_zero_sector(ByteView blocks) {
-  for (size_t offset = 0; offset < blocks.size(); offset += store_sector_size) {
-    if (is_sector_equal(&blocks[offset], zero_sector)) {
-      return true;
-    }
-  }
-  return false;
+  return has_sector(blocks, zero_sector);
 }
 
 }  // namespace fencevol

@@ -22,6 +22,8 @@ class ZeroPattern {
   // Exchanges sectors of zeros and of the pattern, so a second call restores `blocks`. Returns
   // whether it has changed any. Only a copy of the store's own bytes contains the pattern.
   bool exchange_sectors(MutableByteView blocks) const;
+  // Whether exchange_sectors() would change `blocks`.
+  bool has_exchanged_sector(ByteView blocks) const;
   // Replaces the pattern by zeros, and returns the sectors that were zeros before. Each of those is
   // misread, unwritten, zeros of format versions 1 to 3, or data that equals the pattern.
   SectorMask decode_block(MutableByteView block) const;

@@ -12,6 +12,8 @@ namespace {
 constexpr uint32_t max_shared_block_count = 252;
 constexpr size_t max_shared_metadata_size = 48 * kibibyte;
 constexpr Duration idle_mark_delay = 20ms;
+// One step of the copy to the cache, about 5 us.
+constexpr uint32_t cache_slice_block_count = 16;
 
 // Whether the block before `start` is for the copy of the batch's header.
 bool is_segment_start(const StoreLayout& layout, Location start) {
@@ -35,6 +37,7 @@ LogWriter::LogWriter(GroupContext& context, LogWriterHandler& handler)
       buffers_(context),
       marker_buffer_(marker_copy_count * block_size),
       write_timer_(context.loop.create_timer([this] { write_next_batch(); })),
+      cache_timer_(context.loop.create_timer([this] { cache_next_blocks(); })),
       mark_timer_(context.loop.create_timer([this] { on_mark_timeout(); })) {}
 
 Task<> LogWriter::start(uint64_t sequence) {
@@ -197,6 +200,37 @@ void LogWriter::write_next_batch() {
     location = layout.get_start(continuation);
   }
   write_range(location, bytes);
+  cache_next_blocks_when_idle();
+}
+
+// The copy to the cache uses the time of the write, so that it delays no acknowledgement.
+void LogWriter::cache_next_blocks_when_idle() {
+  const Batch& batch = batches_.front();
+  if (batch.cached_block_count < batch.header.data_block_count) {
+    cache_timer_->start_when_idle(idle_mark_delay);
+  }
+}
+
+void LogWriter::cache_next_blocks() {
+  Batch& batch = batches_.front();
+  const uint32_t count =
+      std::min(cache_slice_block_count, batch.header.data_block_count - batch.cached_block_count);
+  // The buffer has its stored form until the write completes.
+  if (context_.file->is_stored_unchanged(get_blocks(
+          batch.buffer.memory, batch.buffer.data_start + batch.cached_block_count, count))) {
+    cache_blocks(batch, count);
+    cache_next_blocks_when_idle();
+  }
+}
+
+void LogWriter::cache_blocks(Batch& batch, uint32_t count) {
+  const uint32_t first_data_index = batch.header.get_metadata_block_count();
+  const uint32_t end = batch.cached_block_count + count;
+  for (uint32_t& index = batch.cached_block_count; index < end; ++index) {
+    context_.cache.insert_block(
+        batch.placement.get_location(context_.layout, first_data_index + index),
+        get_blocks(batch.buffer.memory, batch.buffer.data_start + index, 1));
+  }
 }
 
 bool LogWriter::assign_batch_position(Batch& batch) {
@@ -344,11 +378,9 @@ void LogWriter::finish_batch() {
 
   const StoreLayout& layout = context_.layout;
   auto entry_blocks = batch.placement.locate_blocks(layout, batch.header, batch.metadata);
-  uint32_t data_index = batch.buffer.data_start;
+  cache_timer_->cancel();
+  cache_blocks(batch, batch.header.data_block_count - batch.cached_block_count);
   for (size_t index = 0; index < entry_blocks.size(); ++index) {
-    for (const StoredBlock& block : entry_blocks[index]) {
-      context_.cache.insert_block(block.location, get_blocks(batch.buffer.memory, data_index++, 1));
-    }
     handler_.on_entry_durable(std::move(batch.metadata.entries[index]),
                               std::move(entry_blocks[index]));
   }

@@ -60,6 +60,7 @@ class LogWriter {
     Bytes previous_parity;  // An encoded BatchParity.
     BatchPlacement placement;
     uint32_t marker_block_count = 0;  // With both parities.
+    uint32_t cached_block_count = 0;
     std::vector<Callback<>> waiters;
   };
 
@@ -78,6 +79,9 @@ class LogWriter {
   // Closes the segments that the durable `batch` has left or filled.
   void advance_cursor(const Batch& batch);
   void write_range(Location location, MutableByteView data);
+  void cache_next_blocks_when_idle();
+  void cache_next_blocks();
+  void cache_blocks(Batch& batch, uint32_t count);
   void finish_batch();
   void on_mark_timeout();
 
@@ -100,6 +104,7 @@ class LogWriter {
   bool has_unwritten_marks_ = false;
   uint64_t mark_timer_sequence_ = 0;
   std::unique_ptr<Timer> write_timer_;
+  std::unique_ptr<Timer> cache_timer_;
   std::unique_ptr<Timer> mark_timer_;
 };
 
