@@ -1,9 +1,11 @@
 #include "target/store/log/log_format.h"
 
+#include <absl/container/inlined_vector.h>
+#include <isa-l/raid.h>
+
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
-#include "target/store/parity.h"
 
 namespace fencevol {
 namespace {
@@ -11,6 +13,12 @@ namespace {
 constexpr size_t header_field_size = batch_header_size - sizeof(uint32_t);
 // An end marker is encoded as a BatchHeader with this bit in its group.
 constexpr uint32_t end_marker_group_bit = uint32_t{1} << 31;
+
+alignas(64) constexpr std::array<uint8_t, block_size> all_ones = [] {
+  std::array<uint8_t, block_size> block{};
+  block.fill(0xff);
+  return block;
+}();
 
 }  // namespace
 
@@ -58,11 +66,19 @@ std::optional<EndMarker> decode_end_marker(ByteView block, StoreNonce nonce) {
                    header->continuation_count, header->metadata_size};
 }
 
-Bytes compute_data_parity(ByteView blocks) {
-  Bytes parity = compute_parity(blocks, block_size);
-  parity.resize(block_size);
-  std::ranges::transform(parity, parity.begin(), std::bit_not<uint8_t>());
-  return parity;
+void compute_data_parity(ByteView blocks, MutableByteView parity) {
+  if (blocks.empty()) {
+    copy_bytes(all_ones, parity.data());
+    return;
+  }
+  // xor_gen() writes only through the last pointer.
+  absl::InlinedVector<void*, 2 + max_record_block_count> vectors{
+      const_cast<uint8_t*>(all_ones.data())};
+  for (size_t offset = 0; offset < blocks.size(); offset += block_size) {
+    vectors.push_back(const_cast<uint8_t*>(&blocks[offset]));
+  }
+  vectors.push_back(parity.data());
+  FENCEVOL_CHECK(xor_gen(static_cast<int>(vectors.size()), block_size, vectors.data()) == 0);
 }
 
 bool has_damaged_batch_header(ByteView block, StoreNonce nonce) {

@@ -154,9 +154,9 @@ inline constexpr uint32_t marker_copy_count = 2;
 void encode_end_marker(const EndMarker& marker, ByteView parity, MutableByteView blocks);
 std::optional<EndMarker> decode_end_marker(ByteView block, StoreNonce nonce);
 
-// Returns the odd parity of `blocks`. For data blocks and their parity, with one block left out,
-// that is the missing block.
-Bytes compute_data_parity(ByteView blocks);
+// Computes the odd parity of `blocks`. For data blocks and their parity, with one block left out,
+// that is the missing block. Both arguments are aligned to a block.
+void compute_data_parity(ByteView blocks, MutableByteView parity);
 
 // Whether `block` starts with a header or an end marker of the store in which some bits differ. A
 // torn write leaves none, because each lies within one sector.

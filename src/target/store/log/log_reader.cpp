@@ -559,7 +559,9 @@ class LogReader {
       }
       const MutableByteView last_block = get_blocks(data, plan.get_block_count(), 1);
       copy_bytes((co_await read_to_segment_end(location)).first(block_size), last_block.data());
-      copy_bytes(compute_data_parity(data.get_bytes()), last_block.data());
+      const AlignedBuffer restored(block_size);
+      compute_data_parity(data.get_bytes(), restored.get_bytes());
+      copy_bytes(restored.get_bytes(), last_block.data());
       if (context_.checksums.is_intact(last_block, damaged_blocks.front().checksum)) {
         increment_counter<"store.data_block_restored">();
         plan.add_block(damaged_blocks.front().location);

@@ -329,8 +329,8 @@ void LogWriter::encode_batch_end(Batch& batch) const {
                  marker.parity_size);
   encode_end_marker(marker, last_parity_,
                     get_blocks(memory, marker_index, marker.get_block_count()));
-  copy_bytes(compute_data_parity(get_blocks(memory, batch.buffer.data_start, data_block_count)),
-             get_blocks(memory, marker_index + marker.get_block_count(), 1).data());
+  compute_data_parity(get_blocks(memory, batch.buffer.data_start, data_block_count),
+                      get_blocks(memory, marker_index + marker.get_block_count(), 1));
 }
 
 void LogWriter::advance_cursor(const Batch& batch) {
