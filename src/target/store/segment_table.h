@@ -59,6 +59,7 @@ class SegmentTable {
     remove_reference(location);
     cache_.drop_block(location);
   }
+  void prefetch_cache_entry(Location location) const { cache_.prefetch_entry(location); }
   void move_reference(Location source, Location destination) {
     add_reference(destination);
     remove_reference(source);

@@ -1,5 +1,7 @@
 #include "target/store/compaction/live_block_finder.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/counters.h"
 #include "target/store/compaction/segment_ranking.h"
 
@@ -25,8 +27,7 @@ std::optional<BlockReference> find_reference(const ShardIndex& index, BlockIndex
 }  // namespace
 
 void prefetch_entries(const GroupContents& contents, std::span<const LiveBlock> blocks) {
-  std::vector<BlockIndex> shard_blocks;
-  shard_blocks.reserve(blocks.size());
+  absl::InlinedVector<BlockIndex, lookup_slice_count> shard_blocks;
   for (const ShardContents& shard : contents) {
     shard_blocks.clear();
     for (const LiveBlock& block : blocks) {

@@ -1,5 +1,7 @@
 #include "target/store/index/shard_contents.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/check.h"
 #include "base/counters.h"
 #include "base/overloaded.h"
@@ -82,8 +84,7 @@ void ShardContents::commit(Lsn lsn) {
 
 Lsn ShardContents::prefetch_tail(Lsn last_lsn) const {
   constexpr size_t max_block_count = 32;
-  std::vector<BlockIndex> blocks;
-  blocks.reserve(2 * max_block_count);
+  absl::InlinedVector<BlockIndex, 2 * max_block_count> blocks;
   Lsn lsn = state_.position.lsn;
   for (auto record = tail_.begin(); lsn < last_lsn && blocks.size() < max_block_count; ++lsn) {
     if (const auto* write = std::get_if<WriteBlocks>(&record++->header.body)) {
@@ -91,6 +92,7 @@ Lsn ShardContents::prefetch_tail(Lsn last_lsn) const {
     }
   }
   index_.prefetch_blocks(blocks);
+  index_.prefetch_cache_entries(blocks);
   return lsn;
 }
 

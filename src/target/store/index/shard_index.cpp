@@ -1,5 +1,7 @@
 #include "target/store/index/shard_index.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "protocol/stamp_table.h"
 
 namespace fencevol {
@@ -19,12 +21,13 @@ uint64_t hash_block(BlockIndex block, uint32_t checksum) {
 
 const ExtentEntry& ShardIndex::get_extent(ExtentIndex extent) const {
   static const ExtentEntry absent_entry;
-  const auto page = pages_.find(extent / extents_per_page);
-  return page == pages_.end() ? absent_entry : page->second->entries[extent % extents_per_page];
+  const auto page = page_table_.find(extent / extents_per_page);
+  return page == page_table_.end() ? absent_entry
+                                   : page->second->entries[extent % extents_per_page];
 }
 
 void ShardIndex::prefetch_blocks(std::span<const BlockIndex> blocks) const {
-  std::vector<const ExtentEntry*> entries;
+  absl::InlinedVector<const ExtentEntry*, 64> entries;
   entries.reserve(blocks.size());
   for (const BlockIndex block : blocks) {
     __builtin_prefetch(entries.emplace_back(&get_extent(block / blocks_per_extent)));
@@ -34,6 +37,14 @@ void ShardIndex::prefetch_blocks(std::span<const BlockIndex> blocks) const {
   }
   for (size_t index = 0; index < blocks.size(); ++index) {
     entries[index]->prefetch_block(blocks[index] % blocks_per_extent);
+  }
+}
+
+void ShardIndex::prefetch_cache_entries(std::span<const BlockIndex> blocks) const {
+  for (const BlockIndex block : blocks) {
+    if (const std::optional<StoredBlock> stored = find_block(block)) {
+      segments_.prefetch_cache_entry(stored->location);
+    }
   }
 }
 
@@ -104,6 +115,7 @@ void ShardIndex::replace_extent(ExtentIndex extent, ExtentEntry entry) {
   if (!current.is_present()) {
     const auto page = pages_.find(extent / extents_per_page);
     if (std::ranges::none_of(page->second->entries, &ExtentEntry::is_present)) {
+      page_table_.erase(page->first);
       pages_.erase(page);
     }
   }
@@ -113,6 +125,7 @@ void ShardIndex::clear() {
   visit_extents(0, SIZE_MAX, [this](ExtentIndex extent, const ExtentEntry& entry) {
     remove_blocks(extent, entry, BlockMask::make_full());
   });
+  page_table_.clear();
   pages_.clear();
   tombstone_count_ = 0;
 }
@@ -124,9 +137,9 @@ void ShardIndex::drop_history() {
 }
 
 ExtentEntry& ShardIndex::get_or_create_extent(ExtentIndex extent) {
-  std::unique_ptr<Page>& page = pages_[extent / extents_per_page];
-  if (!page) {
-    page = std::make_unique<Page>();
+  Page*& page = page_table_[extent / extents_per_page];
+  if (page == nullptr) {
+    page = (pages_[extent / extents_per_page] = std::make_unique<Page>()).get();
   }
   return page->entries[extent % extents_per_page];
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "target/store/index/extent_entry.h"
 #include "target/store/segment_table.h"
@@ -9,7 +10,7 @@
 namespace fencevol {
 
 // Entries are held in pages of consecutive extents, which are allocated on demand. The index is
-// therefore ordered, so that a scan can resume after modifications, and it never rehashes.
+// therefore ordered, so that a scan can resume after modifications.
 class ShardIndex {
  public:
   explicit ShardIndex(SegmentTable& segments) : segments_(segments) {}
@@ -23,6 +24,9 @@ class ShardIndex {
   // Starts to load the memory that changing `blocks` will access. One block takes four dependent
   // cache misses; those of different blocks overlap here.
   void prefetch_blocks(std::span<const BlockIndex> blocks) const;
+
+  // The same for the cache entries that overwriting `blocks` will drop. Follows prefetch_blocks().
+  void prefetch_cache_entries(std::span<const BlockIndex> blocks) const;
 
   uint64_t get_block_count() const { return block_count_; }
   uint64_t get_stamp_block_count() const { return stamp_block_count_; }
@@ -84,6 +88,8 @@ class ShardIndex {
 
   SegmentTable& segments_;
   Pages pages_;
+  // The same pages. A lookup here takes one cache miss, and one in `pages_` several.
+  boost::unordered_flat_map<uint64_t, Page*> page_table_;
   uint64_t block_count_ = 0;
   uint64_t stamp_block_count_ = 0;
   uint64_t tombstone_count_ = 0;

@@ -61,6 +61,13 @@ const uint8_t* LogCache::find_block(Location location) const {
   return blocks.empty() ? nullptr : blocks[location - layout_.get_start(index)];
 }
 
+void LogCache::prefetch_entry(Location location) const {
+  const SegmentIndex index = layout_.get_segment(location);
+  if (const std::vector<uint8_t*>& blocks = segments_[index].blocks; !blocks.empty()) {
+    __builtin_prefetch(&blocks[location - layout_.get_start(index)]);
+  }
+}
+
 void LogCache::drop_block(Location location) {
   // The first condition spares recovery, which has cached nothing, a memory access for each block.
   if (!segments_by_age_.empty() && find_block(location) != nullptr) {

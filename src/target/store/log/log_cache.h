@@ -23,6 +23,7 @@ class LogCache {
   void insert_block(Location location, ByteView data);
   // Returns null if the block is not cached. The result is valid until the next insertion.
   const uint8_t* find_block(Location location) const;
+  void prefetch_entry(Location location) const;
   void move_block(Location source, Location destination);
   void drop_block(Location location);
   // Must precede the reuse of the segment.
