@@ -206,14 +206,12 @@ GroupShard& ShardGroup::find_shard(ShardId shard) {
   return *found;
 }
 
-std::vector<CommitMark> ShardGroup::get_commit_marks() const {
-  std::vector<CommitMark> marks;
-  marks.reserve(contents_.size());
+void ShardGroup::fill_commit_marks(std::vector<CommitMark>& marks) const {
+  marks.clear();
   for (const ShardContents& shard : contents_) {
     marks.push_back(
         {shard.get_shard(), shard.get_committed_state().position.lsn, shard.get_change_floor()});
   }
-  return marks;
 }
 
 void ShardGroup::on_entry_durable(LogEntry entry, std::vector<StoredBlock> blocks) {

@@ -38,7 +38,7 @@ class ShardGroup final : private LogWriterHandler {
   Status claim_segments(const CheckpointRoot& root);
   GroupShard& find_shard(ShardId shard);
 
-  std::vector<CommitMark> get_commit_marks() const override;
+  void fill_commit_marks(std::vector<CommitMark>& marks) const override;
   void on_entry_durable(LogEntry entry, std::vector<StoredBlock> blocks) override;
   void on_batch_durable(uint32_t block_count) override;
 

@@ -158,7 +158,8 @@ LogWriter::Batch& LogWriter::get_open_batch(size_t entry_size, uint32_t data_blo
   Batch& batch = batches_.emplace_back();
   batch.buffer = batches_.size() <= BatchBufferPool::contiguous_count ? buffers_.take_contiguous()
                                                                       : buffers_.take_overflow();
-  batch.metadata.marks = handler_.get_commit_marks();
+  batch.metadata = std::exchange(spare_metadata_, {});
+  handler_.fill_commit_marks(batch.metadata.marks);
   batch.header.metadata_size = get_encoded_size(batch.metadata);
   return batch;
 }
@@ -177,7 +178,7 @@ void LogWriter::write_next_batch() {
     context_.reduce_reserve_if_overcommitted();
     return;
   }
-  batch.metadata.marks = handler_.get_commit_marks();
+  handler_.fill_commit_marks(batch.metadata.marks);
   has_unwritten_marks_ = false;
   write_start_time_ = context_.loop.get_time();
 
@@ -387,6 +388,8 @@ void LogWriter::finish_batch() {
   const uint32_t block_count = batch.header.get_block_count();
   advance_cursor(batch);
   buffers_.return_buffer(std::move(batch.buffer));
+  batch.metadata.entries.clear();
+  spare_metadata_ = std::move(batch.metadata);
   if (!batches_.empty()) {
     write_timer_->start_unless_pending(0ns);
   }

@@ -12,8 +12,8 @@ class LogWriterHandler {
  public:
   virtual ~LogWriterHandler() = default;
 
-  // Returns one mark for each shard of the group.
-  virtual std::vector<CommitMark> get_commit_marks() const = 0;
+  // Replaces the content of `marks` by one mark for each shard of the group.
+  virtual void fill_commit_marks(std::vector<CommitMark>& marks) const = 0;
   // Called for each entry of a durable batch, in order.
   virtual void on_entry_durable(LogEntry entry, std::vector<StoredBlock> blocks) = 0;
   // Called after that, once the cursor has passed the batch.
@@ -95,6 +95,7 @@ class LogWriter {
   uint32_t segment_data_block_count_ = 0;  // In the open segment.
   Bytes last_parity_;  // Of the last batch that was written, until the next one takes it.
   std::deque<Batch> batches_;
+  BatchMetadata spare_metadata_;     // Has no entries. The next batch reuses its capacity.
   uint32_t active_write_count_ = 0;  // For the first batch.
   TimePoint write_start_time_;
   TimePoint progress_time_;
