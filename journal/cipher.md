@@ -27,5 +27,6 @@ The first three rows are from earlier prototypes.
 
 I expected small messages to become slower, because intel-ipsec-mb clears the vector registers after each call. They did not.
 
-The provider offers its cipher only with AVX-512 and VAES, since the two libraries are equal without them. What remains over a record layer of our own is
+At first the provider offered its cipher only with AVX-512 and VAES, on the guess that the two libraries are equal without them. On an AMD EPYC with AVX2 they are not:
+a record of 16 KiB takes 3.95 us against OpenSSL's 4.96, and one of 64 bytes 40 ns against 298 (the cipher alone; one run). It now needs only AVX2. What remains over a record layer of our own is
 OpenSSL's copy of each record into its buffer and out again.

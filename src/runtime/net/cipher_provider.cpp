@@ -209,10 +209,10 @@ int initialize_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /
   static const auto provider_functions = std::to_array<OSSL_DISPATCH>(
       {make_dispatch(OSSL_FUNC_PROVIDER_QUERY_OPERATION, query_operation), {}});
   *functions = provider_functions.data();
-  if ((imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2) {
+  if ((imb_get_feature_flags() & IMB_CPUFLAGS_AVX2) == IMB_CPUFLAGS_AVX2) {
     manager = alloc_mb_mgr(0);
     FENCEVOL_CHECK(manager != nullptr);
-    init_mb_mgr_avx512(manager);
+    init_mb_mgr_auto(manager, nullptr);
     FENCEVOL_CHECK(imb_get_errno(manager) == 0);
   }
   return 1;

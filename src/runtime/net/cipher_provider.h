@@ -5,7 +5,7 @@
 namespace fencevol {
 
 // Loads the provider once, and returns the property query that prefers it. On a processor without
-// VAES it offers no algorithm, so OpenSSL uses its own.
+// AVX2 it offers no algorithm, so OpenSSL uses its own.
 const char* load_cipher_provider();
 
 }  // namespace fencevol

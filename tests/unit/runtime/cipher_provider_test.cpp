@@ -74,9 +74,9 @@ class CipherProviderTest : public testing::Test {
 };
 
 #ifdef __x86_64__
-TEST_F(CipherProviderTest, IsUsedIfTheProcessorHasVaes) {
-  const bool has_vaes = __builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("vaes");
-  EXPECT_EQ(encryptor_.get_provider_name(), has_vaes ? "fencevol" : "default");
+TEST_F(CipherProviderTest, IsUsedIfTheProcessorHasAvx2) {
+  const bool has_avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("aes");
+  EXPECT_EQ(encryptor_.get_provider_name(), has_avx2 ? "fencevol" : "default");
 }
 #endif
 
