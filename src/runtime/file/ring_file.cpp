@@ -19,6 +19,8 @@ namespace fencevol {
 namespace {
 
 constexpr size_t max_transfer_size = 1 * gibibyte;
+// Its copy takes about 50 us.
+constexpr size_t max_inline_transfer_size = 256 * kibibyte;
 constexpr Duration resubmission_delay = 1ms;
 
 // These results do not come from the device. io_uring passes on EAGAIN from a congested block
@@ -169,8 +171,10 @@ class RingFile final : public File {
     io_uring_prep_rw(transfer.opcode, entry, file_->descriptor.get(), transfer.remaining.data(),
                      std::min(transfer.remaining.size(), max_transfer_size), transfer.offset);
     entry->rw_flags = transfer.flags;
-    if (request.resubmission_timer) {
-      entry->flags |= IOSQE_ASYNC;  // A worker thread waits for the block layer instead of failing.
+    // After a transient failure, a worker thread waits for the block layer instead of failing.
+    if (request.resubmission_timer ||
+        (file_->is_inline && transfer.remaining.size() > max_inline_transfer_size)) {
+      entry->flags |= IOSQE_ASYNC;
     }
     reactor_.request_early_submission();
   }

@@ -21,6 +21,7 @@ struct LockedFile {
   FileDescriptor descriptor;
   FileDescriptor device_claim;     // Opened with O_EXCL; empty for a regular file. No ring uses it.
   bool needs_reservation = false;  // See File::reserve_space().
+  bool is_inline = false;          // io_uring copies the data during the submission.
 };
 
 // `path` is for error messages.

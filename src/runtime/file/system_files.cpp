@@ -1,8 +1,10 @@
 #include "runtime/file/system_files.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -26,6 +28,15 @@ Result<FileDescriptor> open_for_direct_io(const std::string& path, int flags) {
     ::fcntl(file->get(), F_SETFL, O_DIRECT);
   }
   return file;
+}
+
+// io_uring submits direct I/O to a disk from the calling thread, but passes all I/O of tmpfs to a
+// worker thread, whose wake-up takes longer than the copy (journal/target-data-path.md). O_NONBLOCK
+// prevents that. Returns whether it was set.
+bool enable_inline_transfers(const FileDescriptor& file) {
+  struct statfs file_system {};
+  return ::fstatfs(file.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC &&
+         ::fcntl(file.get(), F_SETFL, O_DIRECT | O_NONBLOCK) == 0;
 }
 
 // Repeats `try_lock`, which fails with ErrorCode::busy while another process has the lock.
@@ -115,8 +126,9 @@ Result<std::unique_ptr<File>> FileTable::open_file(Reactor& reactor, const std::
     if (!claim) {
       return forward_error(claim);
     }
-    files_[key] = locked_file = std::make_shared<LockedFile>(std::move(*file), std::move(*claim),
-                                                             !is_device && !keeps_files_sparse_);
+    const bool is_inline = !is_device && enable_inline_transfers(*file);
+    files_[key] = locked_file = std::make_shared<LockedFile>(
+        std::move(*file), std::move(*claim), !is_device && !keeps_files_sparse_, is_inline);
   }
   return create_ring_file(reactor, std::move(locked_file), path, size);
 }
