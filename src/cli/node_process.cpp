@@ -61,9 +61,12 @@ RuntimeOptions make_runtime_options(const ClusterConfig& cluster, const NodeConf
   return options;
 }
 
-Result<NodeEnvironment> create_environment(const ClusterConfig& cluster, const NodeConfig& node) {
+Result<NodeEnvironment> create_environment(const ClusterConfig& cluster, const NodeConfig& node,
+                                           const CpuList& data_cpus = {}) {
   NodeEnvironment environment;
-  return create_system_runtime(make_runtime_options(cluster, node))
+  RuntimeOptions options = make_runtime_options(cluster, node);
+  options.exclusive_cpus = data_cpus;
+  return create_system_runtime(options)
       .and_then([&](std::unique_ptr<SystemRuntime> runtime) {
         environment.events = std::make_unique<EventLog>(runtime->get_main_loop());
         environment.runtime = std::move(runtime);
@@ -89,6 +92,31 @@ NodeContext make_context(const NodeEnvironment& environment, const ClusterConfig
                          const NodeConfig& node) {
   return {*environment.runtime, environment.runtime->get_main_loop(), cluster, node,
           *environment.events};
+}
+
+// Precedes the start of every other thread. Returns the CPUs for the data threads.
+Result<CpuList> apply_cpu_options(const CpuOptions& options) {
+  Result<CpuList> cpus = options.cpus.empty()
+                             ? get_thread_cpus()
+                             : add_error_context("--cpus", parse_cpu_list(options.cpus));
+  Result<CpuList> data_cpus = add_error_context("--data-cpus", parse_cpu_list(options.data_cpus));
+  if (!cpus || !data_cpus) {
+    return cpus ? data_cpus : cpus;
+  }
+  if (options.cpus.empty() && data_cpus->empty()) {
+    return data_cpus;
+  }
+  std::erase_if(*cpus, [&](uint32_t cpu) { return std::ranges::binary_search(*data_cpus, cpu); });
+  if (cpus->empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--data-cpus '{}' and --cpus '{}' leave no CPU for the other threads",
+                      options.data_cpus, options.cpus);
+  }
+  // The first call only verifies that `data_cpus` are usable.
+  return (data_cpus->empty() ? Status()
+                             : add_error_context("--data-cpus", set_thread_cpus(*data_cpus)))
+      .and_then([&] { return add_error_context("--cpus", set_thread_cpus(*cpus)); })
+      .and_then([&] { return data_cpus; });
 }
 
 void configure_process(const std::string& node_name) {
@@ -136,8 +164,9 @@ std::unique_ptr<Node> start_node(NodeRole role, const NodeContext& context) {
              : start_host_node(context, read_holder_markers, &region_functions);
 }
 
-Status run_until_stopped(const ClusterConfig& cluster, NodeReference node) {
-  const Result<NodeEnvironment> environment = create_environment(cluster, *node.config);
+Status run_until_stopped(const ClusterConfig& cluster, NodeReference node,
+                         const CpuList& data_cpus) {
+  const Result<NodeEnvironment> environment = create_environment(cluster, *node.config, data_cpus);
   if (!environment) {
     return forward_error(environment);
   }
@@ -193,9 +222,13 @@ Status run_until_stopped(const ClusterConfig& cluster, NodeReference node) {
 
 }  // namespace
 
-Status run_node(const ClusterConfig& cluster, NodeReference node) {
+Status run_node(const ClusterConfig& cluster, NodeReference node, const CpuOptions& cpu_options) {
+  const Result<CpuList> data_cpus = apply_cpu_options(cpu_options);
+  if (!data_cpus) {
+    return forward_error(data_cpus);
+  }
   configure_process(node.config->name);
-  Status status = run_until_stopped(cluster, node);
+  Status status = run_until_stopped(cluster, node, *data_cpus);
   if (status && !flush_log()) {
     std::_Exit(EXIT_SUCCESS);  // The static destructors would join the blocked thread of the log.
   }

@@ -28,10 +28,16 @@ namespace {
 
 constexpr size_t max_thread_name_size = 15;
 
+struct CpuPool {
+  cpu_set_t shared_cpus{};
+  CpuList exclusive_cpus;
+  std::atomic<size_t> claim_count = 0;
+};
+
 class SystemLoop final : public EventLoop {
  public:
-  SystemLoop(Reactor& reactor, Network& network, FileTable& files)
-      : reactor_(reactor), network_(network), files_(files) {
+  SystemLoop(Reactor& reactor, Network& network, FileTable& files, CpuPool& cpus)
+      : reactor_(reactor), network_(network), files_(files), cpus_(cpus) {
     std::random_device device;
     std::seed_seq seed{device(), device(), device(), device()};
     random_.seed(seed);
@@ -44,6 +50,18 @@ class SystemLoop final : public EventLoop {
   uint64_t get_random() override { return random_(); }
 
   void set_poll_time(Duration poll_time) override { reactor_.set_poll_time(poll_time); }
+  void claim_cpu() override {
+    const size_t index = cpus_.claim_count++;
+    if (index >= cpus_.exclusive_cpus.size()) {
+      return;
+    }
+    const Status status = reactor_.get_ring().set_worker_cpus(cpus_.shared_cpus).and_then([&] {
+      return set_thread_cpus({cpus_.exclusive_cpus[index]});
+    });
+    if (!status) {
+      log_warning("a thread keeps sharing its CPUs: {}", status.error().message);
+    }
+  }
   Duration get_longest_turn() const override { return reactor_.get_longest_turn(); }
 
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override {
@@ -82,6 +100,7 @@ class SystemLoop final : public EventLoop {
   Reactor& reactor_;
   Network& network_;
   FileTable& files_;
+  CpuPool& cpus_;
   std::mt19937_64 random_;
 };
 
@@ -95,6 +114,8 @@ class UringRuntime final : public SystemRuntime {
  public:
   Status initialize(const RuntimeOptions& options) {
     files_.set_keeps_files_sparse(options.keeps_files_sparse);
+    cpus_.shared_cpus = make_cpu_set(get_thread_cpus());
+    cpus_.exclusive_cpus = options.exclusive_cpus;
     Result<std::unique_ptr<TlsContext>> tls =
         options.key_file.empty() ? nullptr : TlsContext::load(options.key_file);
     if (!tls) {
@@ -135,6 +156,10 @@ class UringRuntime final : public SystemRuntime {
       });
     }
     return *loop.get();
+  }
+
+  size_t get_cpu_count() const override {
+    return CPU_COUNT(&cpus_.shared_cpus) + cpus_.exclusive_cpus.size();
   }
 
   Status create_file(const std::string& path, uint64_t size) override {
@@ -250,7 +275,7 @@ class UringRuntime final : public SystemRuntime {
  private:
   EventLoop& add_loop(std::unique_ptr<Reactor> reactor) {
     const std::scoped_lock lock(mutex_);
-    loops_.push_back(std::make_unique<SystemLoop>(*reactor, *network_, files_));
+    loops_.push_back(std::make_unique<SystemLoop>(*reactor, *network_, files_, cpus_));
     reactors_.push_back(std::move(reactor));
     return *loops_.back();
   }
@@ -301,6 +326,7 @@ class UringRuntime final : public SystemRuntime {
   ArgumentReader argument_reader_;
   ProcessIdentity identity_;
   FileTable files_;
+  CpuPool cpus_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Operation> signal_poll_;
 };

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "runtime/cpu_affinity.h"
 #include "runtime/loop/event_loop.h"
 #include "runtime/loop/task.h"
 
@@ -24,6 +25,9 @@ struct RuntimeOptions {
   size_t max_pending_handshakes = 1024;
   // Makes File::reserve_space() do nothing, so that a benchmark can open a store of many terabytes.
   bool keeps_files_sparse = false;
+  // For EventLoop::claim_cpu(). Other threads, also the kernel's workers for those loops, keep the
+  // affinity of the thread that creates the runtime.
+  CpuList exclusive_cpus;
 };
 
 // The thread that creates the runtime runs its main loop and destroys it. Every object that a loop

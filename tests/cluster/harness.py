@@ -34,6 +34,9 @@ BIN_DIRECTORY = Path(os.environ.get("FENCEVOL_BIN_DIRECTORY", REPOSITORY / "buil
 FENCEVOL = BIN_DIRECTORY / "fencevol"
 FENCEVOL_BENCH = BIN_DIRECTORY / "fencevol-bench"
 
+# Tests share the machine, so no cluster has CPUs of its own.
+os.environ.setdefault("FENCEVOL_CPU_PLACEMENT", "off")
+
 CRASH_PATTERN = re.compile(
     r"check failed|terminate called|Assertion .* failed"
     r"|(ERROR|WARNING): \w+Sanitizer|runtime error:"

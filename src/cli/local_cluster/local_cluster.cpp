@@ -186,9 +186,17 @@ Task<Status> apply_config_and_wait(AdminContext context, const LocalCluster& clu
       : status;
 }
 
-Status start_missing_nodes(LocalCluster& cluster) {
+Status start_missing_nodes(LocalCluster& cluster, PlacementMode placement_mode) {
+  auto cpu_options = plan_cpu_options(*cluster.config, get_thread_cpus(), placement_mode);
+  if (!cpu_options) {
+    return forward_error(cpu_options);
+  }
   Status status = register_runtime_directories(*cluster.config, get_config_path(cluster.directory));
   for (LocalNode& node : cluster.nodes) {
+    status = status.and_then([&] {
+      return node.save_cpu_options(cluster.config->cluster_id,
+                                   (*cpu_options)[node.get_config().name]);
+    });
     status = status.and_then([&] {
       return node.is_running() ? Status() : node.start_process(cluster.config->cluster_id);
     });
@@ -213,7 +221,7 @@ Status start_local_cluster(const std::string& directory, const LocalClusterOptio
     return forward_error(cluster);
   }
   const ClusterConfig& config = *cluster->config;
-  Status status = start_missing_nodes(*cluster);
+  Status status = start_missing_nodes(*cluster, options.placement_mode);
   cluster->lock = {};
   status = status.and_then([&] {
     return run_admin_command(config, [&](AdminContext context) {

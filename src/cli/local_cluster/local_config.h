@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/config_loader.h"
+#include "cli/local_cluster/local_placement.h"
 
 namespace fencevol {
 
@@ -17,6 +18,7 @@ struct LocalClusterOptions {
   std::optional<std::string> store_size;
   bool accepts_data_loss = false;  // For apply_config_file().
   std::vector<std::string> assignments;
+  PlacementMode placement_mode = PlacementMode::automatic;
 };
 
 // Each cluster has a loopback address of its own, derived from its random id, so its ports collide

@@ -21,6 +21,7 @@ namespace {
 constexpr uint64_t max_log_excerpt_size = 2000;
 // Distinguishes a node's directory from the user's, from a renamed copy and from another cluster's.
 constexpr const char* identity_file_name = ".identity";
+constexpr const char* cpu_options_file_name = "cpu-options";
 
 std::string format_node_identity(ClusterId cluster_id, const std::string& node_name) {
   return fmt::format("{} {}\n", format_cluster_id(cluster_id), node_name);
@@ -149,15 +150,27 @@ Status LocalNode::create_node_directory(ClusterId cluster_id) const {
   });
 }
 
+Status LocalNode::save_cpu_options(ClusterId cluster_id, const std::string& options) const {
+  const std::string path = get_path(cpu_options_file_name);
+  if (read_text_file(path).value_or("") == options) {
+    return {};
+  }
+  return create_node_directory(cluster_id).and_then([&] { return write_text_file(path, options); });
+}
+
 Status LocalNode::start_process(ClusterId cluster_id) {
   if (Status status = create_node_directory(cluster_id); !status) {
     return status;
   }
   log_start_offset_ = get_file_size(get_path("log"));
-  const Result<pid_t> pid = spawn_detached(
-      {std::filesystem::read_symlink("/proc/self/exe"), "--config",
-       get_config_path(cluster_directory_), get_node_role_name(node_.role), node_.config->name},
-      make_environment(node_.role), get_path("log"));
+  std::vector<std::string> arguments =
+      absl::StrSplit(read_text_file(get_path(cpu_options_file_name)).value_or(""),
+                     absl::ByAnyChar(" \r\n"), absl::SkipEmpty());
+  arguments.insert(arguments.begin(), {std::filesystem::read_symlink("/proc/self/exe"), "--config",
+                                       get_config_path(cluster_directory_),
+                                       get_node_role_name(node_.role), node_.config->name});
+  const Result<pid_t> pid =
+      spawn_detached(std::move(arguments), make_environment(node_.role), get_path("log"));
   if (!pid) {
     return forward_error(pid);
   }

@@ -23,6 +23,8 @@ class LocalNode {
   const NodeConfig& get_config() const { return *node_.config; }
   bool is_running() const;
 
+  // Sets the options of this and every later start_process(). `options` are separated by spaces.
+  Status save_cpu_options(ClusterId cluster_id, const std::string& options) const;
   // Starts the process in a session of its own.
   Status start_process(ClusterId cluster_id);
   void send_signal(int signal_number) const;

@@ -7,6 +7,11 @@ namespace {
 
 constexpr size_t max_local_host_count = 1024;
 
+std::map<std::string, PlacementMode> get_placement_modes() {
+  return {
+      {"auto", PlacementMode::automatic}, {"on", PlacementMode::on}, {"off", PlacementMode::off}};
+}
+
 class ClusterGroup final : public CommandGroup {
  public:
   explicit ClusterGroup(CommandLine& line) : line_(line) {
@@ -18,6 +23,7 @@ class ClusterGroup final : public CommandGroup {
   void add_cluster_commands(CLI::App& cluster) {
     CLI::App& up = line_.add_command(
         cluster, "up", "Format or reopen DIR, and return when the cluster is ready", [this] {
+          options_.placement_mode = get_placement_modes().at(placement_name_);
           options_.assignments = line_.get_assignments();
           return start_local_cluster(directory_, options_, line_.get_timeout());
         });
@@ -54,6 +60,10 @@ class ClusterGroup final : public CommandGroup {
     up.add_option("--store-size", options_.store_size,
                   "Disk space that each target takes; default 12G")
         ->type_name("SIZE");
+    up.add_option("--cpu-placement", placement_name_,
+                  "Give each data thread of a target its own CPU; default auto, from 32 hosts on")
+        ->envname("FENCEVOL_CPU_PLACEMENT")
+        ->check(CLI::IsMember(get_placement_modes()));
     line_.add_set_option(up);
     add_data_loss_flag(up, options_.accepts_data_loss);
     line_.add_timeout_option(up, 5min);
@@ -66,6 +76,7 @@ class ClusterGroup final : public CommandGroup {
   CommandLine& line_;
   std::string directory_;
   std::string name_;
+  std::string placement_name_ = "auto";
   LocalClusterOptions options_;
 };
 

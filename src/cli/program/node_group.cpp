@@ -41,6 +41,14 @@ class NodeGroup final : public CommandGroup {
         }
       });
       line_.add_set_option(command);
+      command.add_option("--cpus", cpu_options_.cpus, "Run on these CPUs, such as 0-2,7")
+          ->type_name("LIST");
+      if (role != NodeRole::monitor && role != NodeRole::host) {
+        command
+            .add_option("--data-cpus", cpu_options_.data_cpus,
+                        "Give each data thread one of these CPUs, which no other process may use")
+            ->type_name("LIST");
+      }
     }
     add_fence_commands(*line_.get_root().get_subcommand("host"));
 
@@ -165,7 +173,7 @@ class NodeGroup final : public CommandGroup {
   Status run_configured_node(NodeRole role) const {
     return line_.load_cluster_config().and_then([&](const ClusterConfig& cluster) {
       return find_node(cluster, role, name_).and_then([&](const NodeConfig* node) {
-        return run_node(cluster, {role, node});
+        return run_node(cluster, {role, node}, cpu_options_);
       });
     });
   }
@@ -186,6 +194,7 @@ class NodeGroup final : public CommandGroup {
   CommandLine& line_;
   std::string name_;
   std::vector<std::string> names_;
+  CpuOptions cpu_options_;
   std::string key_path_;
   std::string requester_name_;
   bool is_held_ = false;

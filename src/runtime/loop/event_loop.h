@@ -62,6 +62,8 @@ class EventLoop {
   // While most events arrive within `poll_time` of the last one, the loop polls for that long
   // before it sleeps, which saves the wake-up. An idle loop does not poll. The default is zero.
   virtual void set_poll_time(Duration /*poll_time*/) {}
+  // Moves the loop's thread to a CPU of its own, if the process was given one that is still free.
+  virtual void claim_cpu() {}
   // Returns the duration of the longest iteration of the last 15 to 30 s, without its wait for
   // events. An event that arrives during an iteration waits for its end.
   virtual Duration get_longest_turn() const { return {}; }
@@ -104,6 +106,9 @@ class Runtime {
   virtual EventLoop& get_main_loop() = 0;
   // Starts a thread with its own loop. Construct that thread's objects through post().
   virtual EventLoop& create_loop(const std::string& thread_name) = 0;
+
+  // Returns how many CPUs the threads of the process may use.
+  virtual size_t get_cpu_count() const { return SIZE_MAX; }
 
   // Durably creates a zero-filled, preallocated file and its parent directories. Fails with
   // ErrorCode::already_exists if `path` exists.

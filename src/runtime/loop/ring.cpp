@@ -112,6 +112,12 @@ Status Ring::enable_input_class(InputClass input_class) {
   return result < 0 ? make_setup_error(-result) : Status();
 }
 
+Status Ring::set_worker_cpus(const cpu_set_t& cpus) {
+  const int result = io_uring_register_iowq_aff(&ring_, sizeof(cpus), &cpus);
+  return result < 0 ? make_system_error("cannot set the CPUs of", "io_uring's workers", -result)
+                    : Status();
+}
+
 Ring::~Ring() {
   if (ring_.ring_fd >= 0) {
     shut_down();

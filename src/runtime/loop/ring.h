@@ -72,6 +72,9 @@ class Ring {
   Status enable_input_class(InputClass input_class);
   bool has_prioritized_input() { return get_buffers(InputClass::prioritized).is_registered(); }
 
+  // Otherwise the kernel's worker threads inherit the affinity of the ring's thread.
+  Status set_worker_cpus(const cpu_set_t& cpus);
+
   // Returns an entry for a request whose completion is ignored.
   io_uring_sqe* get_entry();
   bool has_unsubmitted_entries() const { return io_uring_sq_ready(&ring_) != 0; }

@@ -140,10 +140,15 @@ Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data
   if (fault_ == Fault::blank) {
     report_fault(Fault::unavailable, "it is being opened", "wait until its log is replayed");
   }
+  // Without a spare CPU, a thread that polls delays the one that would end its wait.
+  const Duration poll_time = parameters_.get_group_count() < context_.runtime.get_cpu_count()
+                                 ? context_.node.settings.target.poll_time
+                                 : Duration::zero();
   while (group_loops_.size() < parameters_.get_group_count()) {
     EventLoop& loop =
         context_.runtime.create_loop(fmt::format("shard-group-{}", group_loops_.size()));
-    loop.post([&loop, poll_time = context_.node.settings.target.poll_time] {
+    loop.post([&loop, poll_time] {
+      loop.claim_cpu();
       loop.set_poll_time(poll_time);
     });
     group_loops_.push_back(&loop);
