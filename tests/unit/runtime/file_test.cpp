@@ -1,3 +1,4 @@
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -26,6 +27,26 @@ class FileTest : public SystemTest {
   const AlignedBuffer buffer{file_size};
   std::unique_ptr<File> file;
 };
+
+TEST_F(FileTest, TransfersInlineAndOffloadedSizesOnTmpfs) {
+  const FileDescriptor memory(::memfd_create("file_test", MFD_CLOEXEC));
+  ASSERT_EQ(::ftruncate(memory.get(), file_size), 0);
+  file = std::move(loop->open_file(fmt::format("/proc/self/fd/{}", memory.get())).value());
+  for (const size_t size : {file_size, 256 * kibibyte, file_alignment}) {
+    const Bytes expected = make_random_bytes(size);
+    const MutableByteView bytes = buffer.get_bytes().first(size);
+    std::ranges::copy(expected, bytes.begin());
+    std::vector<Status> results;
+    const auto record_result = [&](Status status) { results.push_back(std::move(status)); };
+    file->write(0, bytes, WriteMode::durable, record_result);
+    EXPECT_TRUE(results.empty());
+    wait_until([&] { return results.size() == 1; });
+    std::ranges::fill(bytes, 0);
+    file->read(0, bytes, record_result);
+    wait_until([&] { return results.size() == 2; });
+    EXPECT_TRUE(results[0] && results[1] && std::ranges::equal(bytes, expected)) << size;
+  }
+}
 
 TEST_F(FileTest, NewFileIsZeroAndIsNotReplaced) {
   EXPECT_EQ(file->get_size(), file_size);
