@@ -90,6 +90,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   void on_session_start() override;
   void on_message(const PrimaryMessage& message) override;
   Ping make_ping() override { return delegate_.make_ping(); }
+  bool is_idle() override { return !has_pending_requests() && !locks_.has_pending_recalls(); }
 
   LockClient::WritebackState write_back(const BlockSet& blocks) override;
   void drop_blocks(const BlockSet& blocks) override { cache_.drop_blocks(shard_, blocks); }

@@ -15,6 +15,10 @@ constexpr Duration connect_timeout = 1s;
 // An overloaded primary would otherwise spend its time on handshakes that have been abandoned.
 constexpr Backoff handshake_backoff{connect_timeout, 8s};
 constexpr Duration silence_timeout = 4s;
+// An idle session pings less often in a larger pair, so that a shard gets about as many pings as
+// from this number of hosts. journal/heartbeat-batches.md has the measurements.
+constexpr size_t full_rate_host_count = 64;
+constexpr size_t max_ping_rate_divisor = 10;
 constexpr int max_lost_large_ping_count = 2;
 
 }  // namespace
@@ -46,6 +50,11 @@ void PrimarySession::set_view(const View& view) {
     address = view.get_target(entry.primary).address;
   }
   set_standby_addresses(view);
+  // The holder of an advisory lock reports progress without knowing that it is awaited.
+  if (shard_ != metadata_shard) {
+    max_skipped_ping_count_ =
+        std::clamp<size_t>(view.hosts.size() / full_rate_host_count, 1, max_ping_rate_divisor) - 1;
+  }
   if (entry.epoch == epoch_ && address == primary_address_) {
     return;
   }
@@ -234,8 +243,19 @@ bool PrimarySession::needs_spare_stream() const {
          (is_established_ || !connection_->get_stream().is_established());
 }
 
+bool PrimarySession::can_skip_ping() {
+  return skipped_ping_count_ < max_skipped_ping_count_ && is_established_ &&
+         unanswered_ping_count_ == 0 && connection_ping_count_ == 0 && delegate_.is_idle();
+}
+
 void PrimarySession::check_liveness() {
   ping_timer_->start(ping_interval_);
+  if (can_skip_ping()) {
+    increment_counter<"volume.idle_ping_skipped">();
+    ++skipped_ping_count_;
+    return;
+  }
+  skipped_ping_count_ = 0;
   unanswered_ping_count_ = std::min(unanswered_ping_count_ + 1, 1 << 20);
   if (is_established_ && connection_->get_stream().take_input_activity()) {
     keep_connection();

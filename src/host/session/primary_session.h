@@ -20,6 +20,8 @@ class PrimarySession final : public PrimarySender {
     virtual void on_session_start() = 0;
     virtual void on_message(const PrimaryMessage& message) = 0;
     virtual Ping make_ping() = 0;
+    // The host neither waits for the primary nor owes it a release.
+    virtual bool is_idle() = 0;
 
    protected:
     ~Delegate() = default;
@@ -53,6 +55,7 @@ class PrimarySession final : public PrimarySender {
   void keep_connection();
   void handle_message(const PrimaryMessage& message);
   bool needs_spare_stream() const;
+  bool can_skip_ping();
   void check_liveness();
   Duration get_silence() const { return (unanswered_ping_count_ - 1) * ping_interval_; }
   int get_lost_large_ping_count() const;
@@ -78,6 +81,8 @@ class PrimarySession final : public PrimarySender {
   TimePoint next_standby_time_;
   // Time is counted in pings, so that a pause of this process is not taken for silence.
   int unanswered_ping_count_ = 0;
+  size_t max_skipped_ping_count_ = 0;
+  size_t skipped_ping_count_ = 0;
   int connection_ping_count_ = 0;  // Unanswered on the current connection.
   // By address, while a LargePing is due or unanswered: the sessions that fell silent with one.
   std::map<std::string, int> lost_large_ping_counts_;

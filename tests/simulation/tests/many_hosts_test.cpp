@@ -2,6 +2,7 @@
 // take. FENCEVOL_HOST_COUNT sets the size; docs/performance-scale.md has the results.
 #include <ctime>
 
+#include "base/counters.h"
 #include "simulation/simulator/environment.h"
 #include "simulation/tests/scenario.h"
 
@@ -14,7 +15,7 @@ size_t get_host_count() {
 
 class ManyHosts : public Scenario {
  protected:
-  ManyHosts() : Scenario(16 * gibibyte, get_host_count()) {}
+  explicit ManyHosts(size_t host_count = get_host_count()) : Scenario(16 * gibibyte, host_count) {}
 
   void finish_phase(std::string_view name) {
     const std::clock_t cpu_time = std::clock();
@@ -91,6 +92,31 @@ TEST_F(ManyHosts, SurviveTheLossOfATargetAndOfAQuarterOfTheHosts) {
   wait_until_healthy();
   finish_phase("rejoin");
   EXPECT_EQ(count_fences(), lost_count);
+}
+
+// The least number of hosts with which idle sessions skip pings.
+class LargePair : public ManyHosts {
+ protected:
+  LargePair() : ManyHosts(128) {}
+};
+
+TEST_F(LargePair, IdleSessionsSkipPingsAndAWaiterStillGetsASilentHolderFenced) {
+  Client& holder = open_client(0);
+  Client& waiter = open_client(1);
+  save_blocks(holder, 0);
+  const uint64_t initial_count = named_counter<"volume.idle_ping_skipped">;
+  simulator.run_for(2s);
+  // Of 10 pings in each session, every second one is skipped.
+  EXPECT_GE(named_counter<"volume.idle_ping_skipped"> - initial_count,
+            4 * 128 * cluster.get_config().data_shard_count);
+  EXPECT_EQ(count_fences(), 0);
+
+  allow_fence(0);
+  get_host(0).machine.cut_power();
+  const Duration start_time = simulator.get_time();
+  save_blocks(waiter, 0);
+  EXPECT_LT(simulator.get_time() - start_time, 2s);
+  EXPECT_EQ(count_fences(), 1);
 }
 
 }  // namespace
