@@ -66,6 +66,17 @@ Task<Status> check_names_are_free(const PairSet& pairs, const std::vector<std::s
   co_return add_error_context("cannot verify that the names are free", pairs.combine_errors(lists));
 }
 
+Task<Result<std::monostate>> create_in_pair(AdminContext pair, CreateDisksRequest request,
+                                            Duration timeout) {
+  if (request.names.empty()) {
+    co_return std::monostate{};
+  }
+  const Status status = co_await send_change(pair, request, timeout);
+  co_return add_error_context(
+      fmt::format("disks '{}' to '{}'", request.names.front(), request.names.back()), status)
+      .map([] { return std::monostate{}; });
+}
+
 // Returns the number of new disks for each pair.
 Task<std::vector<size_t>> place_disks(const PairSet& pairs, size_t disk_count) {
   const auto statuses = co_await pairs.call_each_pair<ClusterStatus>(
@@ -105,22 +116,21 @@ Task<Status> create_disks(AdminContext context, std::vector<std::string> names, 
       counts = co_await place_disks(pairs, names.size());
     }
   }
-  auto next = names.begin();
-  for (uint32_t index = 0; index < counts.size(); ++index) {
-    if (counts[index] == 0) {
-      continue;
-    }
-    const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(counts[index]));
-    const CreateDisksRequest request{{first, next}, size, policy};
-    Status status = co_await send_change(pairs.get_context(PairIndex{index}), request, timeout);
-    if (!status) {
-      co_return first == names.begin()
-          ? status
-          : add_error_context(
-                fmt::format("the disks before '{}' were created; pair {}", *first, index), status);
-    }
+  std::vector<CreateDisksRequest> requests;
+  for (auto next = names.begin(); const size_t count : counts) {
+    const auto first = std::exchange(next, next + static_cast<ptrdiff_t>(count));
+    requests.push_back({{first, next}, size, policy});
   }
-  co_return {};
+  if (std::ranges::count(counts, names.size()) != 0) {
+    const size_t index = std::ranges::find(counts, names.size()) - counts.begin();
+    co_return co_await send_change(pairs.get_context(static_cast<PairIndex>(index)),
+                                   requests[index], timeout);
+  }
+  const auto results = co_await pairs.call_each_pair<std::monostate>([&](AdminContext pair) {
+    return create_in_pair(pair, requests[to_integer(pair.cluster.pair)], timeout);
+  });
+  co_return add_error_context("the disks that are not named here were created",
+                              pairs.combine_errors(results));
 }
 
 Task<Status> delete_disks(AdminContext context, std::vector<std::string> names, Duration timeout) {
