@@ -1,6 +1,7 @@
 """Which nodes run on which machine, and the configuration file that says so."""
 
 import argparse
+import random
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -59,9 +60,11 @@ def balance_disks(options: argparse.Namespace, machine_index: int) -> list[int]:
     loads[0] = options.shared_fraction
     pairs = []
     for count, fraction in [(busy_count, 0.4), (disk_count - busy_count, 0.6)]:
-        for disk_index in range(count * machine_count):
-            pair = loads.index(min(loads))
-            loads[pair] += share * fraction / count
-            if disk_index // count == machine_index:
-                pairs.append(pair)
+        selected_pairs = []
+        for _ in range(count * machine_count):
+            selected_pairs.append(loads.index(min(loads)))
+            loads[selected_pairs[-1]] += share * fraction / count
+        # Disks go to the hosts in turn, so in this order each host would use few pairs.
+        random.Random(0).shuffle(selected_pairs)
+        pairs += selected_pairs[machine_index::machine_count]
     return pairs

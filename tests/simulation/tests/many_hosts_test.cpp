@@ -117,6 +117,7 @@ TEST_F(LargePair, IdleSessionsSkipPingsAndAWaiterStillGetsASilentHolderFenced) {
   save_blocks(waiter, 0);
   EXPECT_LT(simulator.get_time() - start_time, 2s);
   EXPECT_EQ(count_fences(), 1);
+  cluster.start_node(get_host(0));
 }
 
 }  // namespace

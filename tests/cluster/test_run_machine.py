@@ -1,0 +1,43 @@
+"""bench/machines/run_machine.py, with loopback addresses as its machines."""
+
+import concurrent.futures
+import ipaddress
+import json
+import random
+import sys
+
+from harness import BIN_DIRECTORY, FENCEVOL, REPOSITORY, run_command
+
+SETTINGS = """
+metrics = false
+target.store_size = "256M"
+target.poll_time = "0s"
+host.cache_size = "16M"
+"""
+
+
+def test_two_machines_run_and_verify_the_load(unstarted_cluster):
+    directory = unstarted_cluster.scratch_directory
+    cluster_id = run_command(FENCEVOL, "key", "generate", directory / "cluster.key").stdout
+    (directory / "cluster.toml").write_text(cluster_id + SETTINGS)
+    first_address = ipaddress.ip_address("127.1.0.1") + 256 * random.randrange(60_000)
+    machines = [first_address, first_address + 1]
+    command = [sys.executable, "-B", REPOSITORY / "bench/machines/run_machine.py", "--verify"]
+    command += ["--coordinator", machines[0], "--monitor-machines", machines[0]]
+    command += ["--target-machines", *machines, *machines, "--host-machines", *machines]
+    command += ["--hosts-per-machine", 1, "--bin", BIN_DIRECTORY, "--key-directory", directory]
+    command += ["--port", 11400, "--disks", 8, "--working-set", "4M", "--balance"]
+    command += ["--rates", 600, "--warmup", 1, "--duration", 2]
+
+    def run_machine(machine):
+        paths = ["--directory", directory / f"data-{machine}"]
+        paths += ["--output-directory", directory / str(machine)]
+        return run_command(*command, *paths, "--machine", machine).stdout
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        outputs = list(executor.map(run_machine, machines))
+    assert "PASSED" in outputs[0]
+    lines = (directory / str(machines[0]) / "steps.jsonl").read_text().splitlines()
+    step = json.loads(lines[-1])
+    assert step["name"] == "load"
+    assert [len(step["roles"][role]["ops/s"]) for role in ("private", "shared")] == [2, 1]
