@@ -65,9 +65,12 @@ def test_qemu_keeps_its_unflushed_writes_and_their_mappings(unstarted_cluster, p
     cluster.run_cli("check")
 
 
-def test_no_acknowledged_request_is_lost_by_crashes_under_load(unstarted_cluster):
+@pytest.mark.parametrize("rotates_snapshots", [False, True])
+def test_no_acknowledged_request_is_lost_by_crashes_under_load(
+    unstarted_cluster, rotates_snapshots
+):
     cluster = unstarted_cluster
-    cluster.start_cluster()
+    cluster.start_cluster(store_size="256M" if rotates_snapshots else "64M")
     host, is_finished = cluster.hosts[0], threading.Event()
     disks = [cluster.create_disk(8 * MIB) for _ in range(3)]
     token = attach_disks(host, *disks)
@@ -108,6 +111,15 @@ def test_no_acknowledged_request_is_lost_by_crashes_under_load(unstarted_cluster
                     is_reconnected = True
             request_counts[disk] += 1
 
+    def rotate_snapshots():
+        """The crashes interrupt creations and merges."""
+        names = [f"{disk}@last" for disk in disks]
+        while not is_finished.is_set():
+            cluster.try_cli("snapshot", "create", *names)
+            cluster.try_cli("snapshot", "delete", "--if-exists", *names)
+        cluster.run_cli("snapshot", "delete", "--if-exists", *names)
+        cluster.run_cli("snapshot", "create", *names)
+
     def wait_for_requests():
         goals = {disk: count + 50 for disk, count in request_counts.items()}
         wait_until(
@@ -116,8 +128,9 @@ def test_no_acknowledged_request_is_lost_by_crashes_under_load(unstarted_cluster
             "every guest is served",
         )
 
-    with ThreadPoolExecutor(len(disks)) as pool:
+    with ThreadPoolExecutor(len(disks) + 1) as pool:
         guests = [pool.submit(run_guest, disk) for disk in disks]
+        guests += [pool.submit(rotate_snapshots)] if rotates_snapshots else []
         try:
             for _ in range(3):
                 wait_for_requests()
