@@ -7,6 +7,7 @@ import nbd
 import pytest
 
 import store_damage
+from backups import copy_through_pipe
 from clients import assert_same_bytes, open_disk, read_range, run_qemu_io
 from harness import KIB, MIB, wait_until
 from test_force import check_with_both_targets, exclude_target, replace_current_target
@@ -93,6 +94,17 @@ def test_scrub_restores_a_corrupt_block_of_a_template(cluster, family):
     cluster.run_cli("check")
     exclude_target(cluster, cluster.targets[1])
     family.check_contents()
+
+
+def test_export_fails_at_a_block_that_no_target_can_read(cluster, family):
+    block = family.contents["vm@1"][2 * MIB + 8 * KIB:2 * MIB + 12 * KIB]
+    cluster.stop_cluster()
+    store_damage.corrupt_blocks(cluster.targets, lambda stored: stored == block)
+    cluster.reopen_cluster()
+    assert f"offset {2 * MIB}" in cluster.run_failing_cli("snapshot", "export", "vm@2")
+    with pytest.raises(AssertionError, match="truncated"):
+        copy_through_pipe(cluster, "vm@2", "copy")
+    assert "copy" not in cluster.run_cli("disk", "list")
 
 
 def test_repair_rebuilds_the_catalog_pages_of_snapshots(cluster, family):

@@ -98,6 +98,21 @@ def test_second_site_follows_the_differences_and_sends_them_back(shared_cluster,
     cluster.run_cli("check")
 
 
+def test_full_stream_of_a_sparse_clone_has_only_its_visible_blocks(cluster):
+    disk, _ = create_streams(cluster)
+    cluster.run_cli("disk", "clone", f"{disk}@0", "clone")
+    with open_disk(cluster.hosts[0], "clone") as handle:
+        handle.trim(2 * MIB, 0)
+        handle.trim(MIB - 4 * KIB, 2 * MIB)
+        for offset in (0, 8 * KIB, 512 * KIB, 4 * MIB):
+            handle.pwrite(b"data", offset)
+    cluster.run_cli("snapshot", "create", "clone@0")
+    stream = export_stream(cluster, "clone@0")
+    assert len(stream) < 6 * 4 * KIB
+    assert import_stream(cluster, "copy", stream) is None
+    assert_same_bytes(read_export(cluster, "copy"), read_export(cluster, "clone"))
+
+
 @pytest.mark.parametrize("stream_index", [0, 1], ids=["full", "difference"])
 def test_damaged_stream_leaves_the_destination_unchanged(cluster, stream_index):
     disk, streams = create_streams(cluster)

@@ -13,6 +13,21 @@
 namespace fencevol {
 namespace {
 
+// Reading this many zeros costs about as much as another request.
+constexpr uint64_t max_bridged_hole_size = 16 * kibibyte;
+
+std::vector<AllocationRun> bridge_short_holes(const std::vector<AllocationRun>& runs) {
+  std::vector<AllocationRun> bridged_runs;
+  for (const AllocationRun& run : runs) {
+    const bool is_read = run.is_allocated || run.length <= max_bridged_hole_size;
+    if (bridged_runs.empty() || bridged_runs.back().is_allocated != is_read) {
+      bridged_runs.push_back({0, is_read});
+    }
+    bridged_runs.back().length += run.length;
+  }
+  return bridged_runs;
+}
+
 // Returns the identity under which a stream has the snapshot. `force` may have changed the content
 // of an unverified one, so that gets a new identity.
 Result<StreamSnapshot> identify_snapshot(EventLoop& loop, const std::vector<SnapshotInfo>& infos,
@@ -75,9 +90,9 @@ class StreamExport : public DiskTransfer {
     });
   }
 
+  // Without a base, the changes are the stored blocks. TransferAllocation has whole extents.
   Task<Result<std::vector<AllocationRun>>> query_runs() {
-    return base_name_.empty() ? client_.run_command(TransferAllocation{position_})
-                              : client_.run_command(TransferChanges{base_name_, position_});
+    return client_.run_command(TransferChanges{base_name_, position_});
   }
 
   Task<Status> export_next_runs() {
@@ -85,7 +100,8 @@ class StreamExport : public DiskTransfer {
     if (!runs) {
       co_return forward_error(runs);
     }
-    const auto pieces = split_runs(*runs, /*includes_holes=*/false);
+    const auto pieces = split_runs(base_name_.empty() ? bridge_short_holes(*runs) : *runs,
+                                   /*includes_holes=*/false);
     co_return co_await for_each_index(pieces.size(), worker_count, [&](uint64_t index) {
       return export_piece(pieces[index].first);
     });

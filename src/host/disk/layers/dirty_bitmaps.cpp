@@ -49,7 +49,11 @@ Task<Result<std::vector<std::string>>> list_older_snapshots(Catalog& catalog, ui
   co_return names;
 }
 
+// An empty `older_name` stands for a disk of zeros, so its bitmap has every stored block.
 Task<Result<size_t>> DirtyBitmaps::open_older_snapshot(std::string older_name) {
+  if (older_name.empty()) {
+    co_return reference_.get_chain().get_chain().layer_ids.size();
+  }
   if (const auto found = older_snapshots_.find(older_name); found != older_snapshots_.end()) {
     co_return found->second.layer_index;
   }
