@@ -6,6 +6,7 @@ printed beside that of an equally long period without a command.
 """
 
 import argparse
+import functools
 import multiprocessing
 import os
 import random
@@ -14,12 +15,13 @@ import time
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-from time_operations import FENCEVOL, Cluster, run_command
+from time_operations import FENCEVOL, Cluster, print_duration, run_command
 
 BLOCK_SIZE = 4096
 MIB = 1 << 20
 VM_HOST = 1
 CLIENT_RANGE = 16 * MIB
+BOOT_READ_SIZE = 64 << 10
 
 
 def run_client(cluster: Cluster, disk_name: str, pipe: Connection) -> None:
@@ -89,6 +91,21 @@ def measure_streams(cluster: Cluster, name: str, size: int, data: bytes) -> None
     cluster.run_command("disk", "delete", "copy")
 
 
+def boot_clone(cluster: Cluster, size: int, data: bytes, index: int, name: str) -> None:
+    """Reads the same 64 ranges of 64 KiB as every other clone, and saves one block."""
+    with cluster.open_disk(index % 2, name) as handle:
+        for offset in random.Random(0).sample(range(CLIENT_RANGE, size, BOOT_READ_SIZE), 64):
+            if handle.pread(BOOT_READ_SIZE, offset) != data[offset % MIB:][:BOOT_READ_SIZE]:
+                raise RuntimeError(f"{name} has wrong data at offset {offset}")
+        handle.pwrite(data[:BLOCK_SIZE], 0)
+        handle.flush()
+
+
+def measure_boots(cluster: Cluster, clones: list[str], size: int, data: bytes) -> None:
+    with multiprocessing.Pool(4) as pool, print_duration(f"boot of {len(clones)} clones"):
+        pool.starmap(functools.partial(boot_clone, cluster, size, data), enumerate(clones))
+
+
 def measure_disk(cluster: Cluster, size: int, clone_count: int) -> None:
     name, data = f"disk-{size // MIB}M", os.urandom(MIB)
     cluster.run_command("disk", "create", name, "--size", size)
@@ -120,6 +137,7 @@ def measure_disk(cluster: Cluster, size: int, clone_count: int) -> None:
     clones = [f"clone-{index}" for index in range(clone_count)]
     time_command(cluster, f"{name}: {clone_count} clones", "disk", "clone", snapshot, *clones)
     check_content(cluster, clones[-1], size, data)
+    measure_boots(cluster, clones, size, data)
     snapshots = [f"{clone}@0" for clone in clones]
     time_command(cluster, f"{name}: a snapshot of each", "snapshot", "create", *snapshots)
     time_command(cluster, f"{name}: list all", "snapshot", "list")
