@@ -50,6 +50,7 @@ are history; [docs/](../docs/) describes the present.
 - [metadata-repair](metadata-repair.md): Lost metadata blocks, write intents and the online repair
 - [metadata-contention](metadata-contention.md): Contention on the volume's metadata
 - [snapshot-catalog](snapshot-catalog.md): Snapshots and clones in the catalog, and merging layers
+- [snapshot-streams](snapshot-streams.md): Streams of snapshots, atomic imports, and what a backup costs the fleet
 - [disk-images](disk-images.md): Import, export and rename
 - [stale-clients](stale-clients.md): Recognizing the clients that lost writes
 - [client-guards](client-guards.md): A lost client registry, the disks of a stopped host, and commands against node states
