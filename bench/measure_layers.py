@@ -32,7 +32,7 @@ def time_fio(cluster: Cluster, label: str, host_index: int, name: str, *options:
                          f"--uri={cluster.get_uri(host_index, name)}", *options)
     cpu_seconds = get_cpu_seconds(cluster, host_index) - cpu_seconds
     job = json.loads(output[output.index("{"):])["jobs"][0]
-    result = max(job["read"], job["write"], key=lambda direction: direction["total_ios"])
+    result = job["read"] if job["read"]["total_ios"] else job["write"]
     print(f"{label:<36}{result['iops']:8.0f} /s, median "
           f"{result['clat_ns']['percentile']['50.000000'] / 1e3:6.0f} us, CPU "
           f"{1e6 * cpu_seconds / result['total_ios']:6.1f} us", flush=True)

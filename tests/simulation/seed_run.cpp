@@ -20,6 +20,7 @@ struct RunPlan {
   bool fills_store = false;
   bool is_volume_small = false;
   bool has_applications = false;
+  bool has_snapshots = false;
 };
 
 Settings draw_settings(Random& random, bool fills_store) {
@@ -63,6 +64,10 @@ RunPlan draw_plan(uint64_t seed, const RunOptions& options) {
   plan.has_applications = (random.draw_chance(0.5) || options.has_applications) &&
                           !plan.fills_store && !plan.is_volume_small &&
                           plan.profile != FaultProfile::overrides;
+  // The check of the snapshots makes only the second assumption.
+  plan.has_snapshots =
+      plan.has_applications || (plan.fills_store && !plan.is_volume_small &&
+                                plan.profile != FaultProfile::overrides && random.draw_chance(0.5));
   return plan;
 }
 
@@ -74,13 +79,14 @@ std::string describe_plan(const RunPlan& plan) {
   return fmt::format(
       "faults={} monitors={} hosts={} data_shards={} volume={}M store={}M fills_store={} cache={}K "
       "dirty_limit={}K dirty_timeout={}ms writeback_window={}K max_locks={} direct_mode={} "
-      "idle_fence_timeout={}s applications={}",
+      "idle_fence_timeout={}s applications={} snapshots={}",
       profile_names.at(static_cast<size_t>(plan.profile)), config.monitors.size(),
       config.hosts.size(), config.data_shard_count, config.volume_size / mebibyte,
       settings.target.store_size / mebibyte, plan.fills_store, settings.host.cache_size / kibibyte,
       settings.host.dirty_limit / kibibyte, settings.host.dirty_timeout / 1ms,
       settings.host.writeback_window / kibibyte, settings.host.max_locks,
-      settings.target.direct_mode, settings.idle_fence_timeout / 1s, plan.has_applications);
+      settings.target.direct_mode, settings.idle_fence_timeout / 1s, plan.has_applications,
+      plan.has_snapshots);
 }
 
 class SeedRun {
@@ -88,9 +94,10 @@ class SeedRun {
   SeedRun(uint64_t seed, const RunPlan& plan)
       : cluster_(seed, plan.config),
         workload_(cluster_, plan.fills_store),
-        has_applications_(plan.has_applications) {
+        has_applications_(plan.has_applications),
+        has_snapshots_(plan.has_snapshots) {
     cluster_.get_history().is_space_limited = plan.fills_store || plan.is_volume_small;
-    faults_.may_discard_data = !plan.has_applications;
+    faults_.may_discard_data = !plan.has_snapshots;
     Random& random = cluster_.get_random();
     NetworkOptions& network = cluster_.get_network().get_options();
     network.min_buffer_size = random.draw_one_of({8 * kibibyte, 256 * kibibyte});
@@ -116,6 +123,8 @@ class SeedRun {
     if (has_applications_) {
       run_phase("application start", applications_.start_applications());
       run_phase("VM start", vm_.start_vm());
+    }
+    if (has_snapshots_) {
       snapshots_.start_commands();
     }
     run_phase("faults", run_faults(profile, fault_duration), fault_duration + phase_timeout);
@@ -123,6 +132,8 @@ class SeedRun {
     if (has_applications_) {
       run_phase("application completion", applications_.stop_applications());
       run_phase("VM completion", vm_.stop_vm());
+    }
+    if (has_snapshots_) {
       run_phase("snapshot completion", snapshots_.stop_commands());
     }
     run_phase("client completion", workload_.stop_clients(recovery_timeout));
@@ -221,6 +232,7 @@ class SeedRun {
   SimulatedCluster cluster_;
   Workload workload_;
   const bool has_applications_;
+  const bool has_snapshots_;
   ApplicationWorkload applications_{cluster_, workload_};
   AttachmentWorkload vm_{cluster_, workload_};
   SnapshotWorkload snapshots_{cluster_, workload_};

@@ -1,6 +1,8 @@
 // A DiskCluster with the requests for snapshots.
 #pragma once
 
+#include <fmt/ranges.h>
+
 #include "unit/disk/repair_fixture.h"
 
 namespace fencevol {

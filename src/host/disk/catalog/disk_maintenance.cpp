@@ -332,7 +332,7 @@ Task<Status> DiskMaintenance::finish_interrupted_cleanups() {
       result = status;
     }
   }
-  const Status collection_status = co_await collector_.collect_all_layers(*entries);
+  Status collection_status = co_await collector_.collect_all_layers(*entries);
   co_return result.and_then([&] { return collection_status; });
 }
 
