@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 from harness import FENCEVOL, REPOSITORY, Cluster, run_command
+from manual import replace_socket_path
 
 
 def run_manual_step(
@@ -12,11 +13,11 @@ def run_manual_step(
 ) -> None:
     text = (REPOSITORY / "docs/backup.md").read_text()
     script = re.findall(r"```sh\n(.*?)```", text, re.DOTALL)[step_index]
-    script = script.replace("vm-1@", f"{disk}@")
+    script = replace_socket_path(script.replace("vm-1@", f"{disk}@"), cluster.hosts[1].socket_path)
     if keeps_snapshots:
         script = script.replace("fencevol snapshot delete", "true")
-    prologue = 'program=$1 config=$2 socket=$3; fencevol() { "$program" "$@" --config "$config"; }'
-    arguments = [FENCEVOL, cluster.config_path, cluster.hosts[1].socket_path]
+    prologue = 'program=$1 config=$2; fencevol() { "$program" "$@" --config "$config"; }'
+    arguments = [FENCEVOL, cluster.config_path]
     subprocess.run(["sh", "-ec", f"{prologue}\n{script}", "sh", *arguments], cwd=directory,
                    check=True)
 

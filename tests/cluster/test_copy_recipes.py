@@ -22,6 +22,7 @@ RECIPES = find_manual_commands(r"^(?!fencevol lock ).*\b(qemu-img|qemu-io|nbdcop
 LOCK_RECIPES = find_manual_commands("^fencevol lock .*qemu-io ")
 IMPORT_RECIPES = [name for name, recipe in RECIPES.items() if re.search("convert.* -n ", recipe)]
 EXPORT_RECIPES = [recipe for recipe in RECIPES.values() if "copy.qcow2" in recipe]
+BACKUP_RECIPES = [recipe for recipe in RECIPES.values() if "vm-1@monday" in recipe]
 
 
 class NbdRequestLog:
@@ -125,6 +126,9 @@ def test_recipe_fails_if_the_host_dies_at_its_final_request(cluster, qcow2_path,
     result = run_through_proxy(complete_log, "complete.sock")
     assert result.returncode == 0, result.stderr
     copy = qcow2_path.with_name("copy.qcow2") if recipe in EXPORT_RECIPES else host.get_uri("vm-1")
+    if recipe in BACKUP_RECIPES:
+        copy = qcow2_path.with_name("vm-1.raw")
+        cluster.run_cli("snapshot", "delete", "vm-1@monday")
     run_command("qemu-img", "compare", qcow2_path, copy)
     cluster.run_cli("disk", "delete", "vm-1")
 
@@ -149,7 +153,9 @@ def test_import_recipe_keeps_an_existing_disk(cluster, qcow2_path, name):
     run_qemu_io(cluster.hosts[0], "vm-1", "read -P 7 0 1M")
 
 
-@pytest.mark.parametrize("recipe", [*EXPORT_RECIPES, "fencevol disk export --overwrite vm-1 copy"])
+@pytest.mark.parametrize(
+    "recipe", [*EXPORT_RECIPES, *BACKUP_RECIPES, "fencevol disk export --overwrite vm-1 copy"]
+)
 def test_export_fails_if_its_file_cannot_be_synced(cluster, recipe):
     create_source_disk(cluster)
     socket_path = cluster.hosts[0].socket_path
@@ -158,6 +164,8 @@ def test_export_fails_if_its_file_cannot_be_synced(cluster, recipe):
     assert run_recipe(cluster, recipe, socket_path, tracer).returncode == 0
     system_calls = re.findall(r"(sync|pwrite)\w*\(", trace_path.read_text())
     assert "pwrite" in system_calls and system_calls[-1] == "sync"
+    if recipe in BACKUP_RECIPES:
+        cluster.run_cli("snapshot", "delete", "vm-1@monday")
     tracer.append("--inject=fsync,fdatasync:error=EIO")
     result = run_recipe(cluster, recipe, socket_path, tracer)
     assert result.returncode != 0 and "Input/output error" in result.stderr
