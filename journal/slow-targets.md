@@ -43,6 +43,7 @@ No run had a second verdict or a rejoin. The proxy imitates a loss by TCP's retr
 
 - That 5% loss would stay below the threshold. It is at it, so the time varies, and one run missed the 3 s.
 - That only the slow-disk tests assumed the 14 s. Two tests of the stall rules made one disk a thousand times slower than its peer, and expected it to stay. They now run with `min_copies = 2`.
+- That an unreadable store needs the same 10.5 s of recovery, and a peer without recent read errors. Its recovery is probed directly, and with errors that alternate between the targets, the second condition delayed the verdict by up to 15 s.
 
 ## What remains
 

@@ -15,6 +15,7 @@ constexpr int slow_write_divisor = 40;
 constexpr int slow_round_trip_divisor = 14;
 // In multiples of target_timeout: 10.5 s, doubled at each relapse up to 5.6 min.
 constexpr int first_recovery_timeout_count = 15;
+constexpr int first_read_recovery_timeout_count = 2;  // A store probes its reads every second.
 constexpr int max_recovery_timeout_count = 480;
 
 struct Verdict {
@@ -42,8 +43,10 @@ class SlowTargetRules {
     const Duration slow_duration = timers_.slowness.update(
         !is_marked && verdict && round_.view.is_fully_in_sync(id_) && is_peer_healthy(), now);
     const Duration fast_duration = timers_.recovery.update(is_marked && !verdict, now);
-    const Backoff backoff{first_recovery_timeout_count * timeout_,
-                          max_recovery_timeout_count * timeout_};
+    const int first_count = round_.view.get_target(id_).slow_part == SlowPart::reads
+                                ? first_read_recovery_timeout_count
+                                : first_recovery_timeout_count;
+    const Backoff backoff{first_count * timeout_, max_recovery_timeout_count * timeout_};
     if (slow_duration >= timeout_) {
       increment_counter<"membership.target_slow">();
       const bool is_relapse =
@@ -88,7 +91,7 @@ class SlowTargetRules {
     };
     const TargetHeartbeat& own = *target_.find_heartbeat();
     const TargetHeartbeat& other = *peer_.find_heartbeat();
-    if (!own.store.is_readable && other.store.recent_read_error_count == 0) {
+    if (!own.store.is_readable && other.store.is_readable) {
       return Verdict{SlowPart::reads, "reads: its store is unreadable"};
     }
     for (const ShardReport& report : target_.get_reports()) {
