@@ -264,8 +264,13 @@ def test_log_returns_its_memory(cluster):
     host, disk = cluster.hosts[0], cluster.create_disk()
     directory = cluster.get_runtime_directory(host)
     _export, handle = attach_and_write(host, disk)
-    handle.pwrite(DATA * 2048, 0)
-    assert len(list(directory.glob("crash-log.*"))) > 2
+
+    def has_grown_after_a_write():
+        """Until the host has space credit, a write is committed at once, and is not logged."""
+        handle.pwrite(DATA * 2048, 0)
+        return len(list(directory.glob("crash-log.*"))) > 2
+
+    wait_until(has_grown_after_a_write, "the log has several chunks")
     handle.flush()
     wait_until(lambda: len(list(directory.glob("crash-log.*"))) == 2, "one chunk remains")
     host.stop_process()

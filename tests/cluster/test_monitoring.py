@@ -11,6 +11,7 @@ import urllib.request
 import nbd
 import pytest
 
+from attachments import attach_disks, run_on_host
 from clients import open_disk
 from harness import DEFAULT_TIMEOUT, KIB, REPOSITORY, run_command, wait_until
 
@@ -84,6 +85,9 @@ def test_top_attributes_the_load_to_its_host_and_disk(cluster):
 
 def test_every_node_serves_valid_and_documented_metrics(shared_cluster, host):
     shared_cluster.run_cli("disk", "create", UNUSUAL_NAME, "--size", "1M", "--shared")
+    attached_disk = shared_cluster.create_disk()
+    # The second attachment makes the first one stale.
+    tokens = [attach_disks(host, "--force", attached_disk) for _ in range(2)]
     with open_disk(host, UNUSUAL_NAME) as handle:
         for _ in range(3):
             handle.pwrite(bytes(KIB), 0)
@@ -91,6 +95,8 @@ def test_every_node_serves_valid_and_documented_metrics(shared_cluster, host):
             handle.pread(1, 1 << 40)
         shared_cluster.run_cli("bit", "set", UNUSUAL_NAME, 0, "--host", host.name)
         texts = {node.name: fetch_metrics(node) for node in shared_cluster.nodes}
+    for token in tokens:
+        run_on_host(host, "detach", token)
     for node in shared_cluster.nodes:
         assert get_metrics_url(node).startswith("http://127.")
         text = texts[node.name]

@@ -92,7 +92,8 @@ class ColdStartTest : public testing::TestWithParam<int>, protected TestCluster 
     start_monitors(backup);
     start_nodes({"target-0", "target-1", "host-1", "host-2"});
     ASSERT_TRUE(wait_until([this] { return get_host("host-1").has_lease(); }));
-    ASSERT_TRUE(wait_until([this] { return get_entry("host-0").state == HostState::fenced; }));
+    ASSERT_TRUE(wait_until([this] { return get_entry("host-0").state == HostState::fenced; },
+                           Settings{}.idle_fence_timeout + 15s));
     ASSERT_LT(get_view().version, abandoned_version);
   }
 

@@ -89,14 +89,14 @@ TEST_F(MemberTest, AwaitedSilentHostIsFencedAfterFenceTimeout) {
 
 TEST_F(MemberTest, IdleSilentHostIsFencedAfterIdleFenceTimeout) {
   get_machine("host-1").cut_power();
-  simulator.run_for(14s);
+  simulator.run_for(Settings{}.idle_fence_timeout - 1s);
   EXPECT_EQ(get_entry("host-1").state, HostState::active);
   EXPECT_TRUE(wait_for_epoch("host-1", 2, 2s));
 }
 
 TEST_F(MemberTest, HostThatWakesAfterALongPauseIsFencedOnce) {
   get_process("host-1").pause_process();
-  simulator.run_for(30s);
+  simulator.run_for(2 * Settings{}.idle_fence_timeout);
   get_process("host-1").resume_process();
   simulator.run_for(5s);
   EXPECT_TRUE(get_host("host-1").has_lease());
@@ -109,7 +109,7 @@ TEST_F(MemberTest, HostThatReachesOnlyTheLeaderDoesNotRejoin) {
       simulator.get_network().cut_both_links(get_machine(monitor.name), get_machine("host-1"));
     }
   }
-  simulator.run_for(60s);
+  simulator.run_for(Settings{}.idle_fence_timeout + 45s);
   EXPECT_EQ(get_entry("host-1").state, HostState::fenced);
   EXPECT_EQ(get_entry("host-1").epoch, HostEpoch{2});
 }
