@@ -48,5 +48,7 @@ No run had a second verdict or a rejoin. The proxy imitates a loss by TCP's retr
 ## What remains
 
 - A disk that is slow only in its reads still loses its primaries after 14 s. A read's duration includes a queue, and the two targets do not read the same blocks.
+- With stores 80% full and read errors for 10 s, the longest flush was 0.48 s in one run of three rounds; it had been 2.7 to 5.4 s.
+  The target was in sync again 17, 1.6 and 20 s after the errors. Why two rounds took so long was not traced.
 - A link that lacks only bandwidth is found only if the probes queue behind the records.
 - Without writes nothing measures a marked disk, so it rejoins after the backoff, and the next writes wait for 2 s again.
