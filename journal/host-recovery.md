@@ -52,7 +52,15 @@ With `memcpy`, `bench/measure_crash_restart.py` gave these µs of host CPU for e
 | 4 KiB, depth 32 | 9.2, 9.1, 9.2 | 8.0, 9.5, 9.4 |
 | 1 MiB, sequential | 6.0, 6.2, 5.8 | 4.6, 4.4, 4.6 |
 
-A sequential writer therefore pays up to 30%. Only the shared pool would avoid that.
+The same with non-temporal stores, at twice the machine's load:
+
+| One disk, only writes | With | Without |
+|---|---|---|
+| 4 KiB, a flush per 5 | 16.5, 18.0, 18.3 | 15.2, 16.0, 14.4 |
+| 4 KiB, depth 32 | 7.1, 7.2, 8.2 | 7.7, 7.4, 7.1 |
+| 1 MiB, sequential | 5.9, 6.5, 6.9 | 4.8, 4.9, 4.8 |
+
+A sequential writer therefore pays 22 to 43%, and gains nothing from these stores. Only the shared pool would avoid that cost.
 
 ## Outage
 

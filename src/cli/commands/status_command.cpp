@@ -403,6 +403,7 @@ ClusterStatus make_unreachable_status(const ClusterConfig& cluster, const Error&
 
 std::string describe_stale_attachments(const HostStatus& host) {
   std::vector<std::string> names;
+  names.reserve(host.report.stale_attachments.size() + 1);
   for (const auto& [token, disk_name] : host.report.stale_attachments) {
     names.push_back(fmt::format("disk '{}' of token {}", disk_name, format_client_token(token)));
   }
