@@ -21,7 +21,8 @@ def is_redundant(cluster):
 def test_resync_ends_before_a_writer_of_new_blocks_fills_its_disk(unstarted_cluster, target_links):
     """The writer's bytes are bounded by the ratio of its rate to the copy's, on any machine."""
     cluster = unstarted_cluster
-    settings = [*target_links.settings, "data_shard_count=1"]
+    # A shorter timeout would keep the target behind the slow link out of sync.
+    settings = [*target_links.settings, "data_shard_count=1", "target_timeout=20s"]
     cluster.start_cluster(host_count=1, store_size="1G", settings=settings)
     handle = connect_handle(cluster.hosts[0], cluster.create_disk(DISK_SIZE))
     map_extents(handle, DISK_SIZE)
