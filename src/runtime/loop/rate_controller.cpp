@@ -17,25 +17,14 @@ constexpr double max_increase_ratio = 1.5;
 constexpr int cautious_round_count = 16;
 constexpr double window_increase = 1.0 / 16;
 
-// Fewer slow rounds are a pause of the disk or a burst, which ends sooner without a limit. A round
-// counts once for each target delay that it exceeds.
-constexpr int overload_round_count = 32;
-constexpr int max_round_weight = 4;
-constexpr double initial_window = 32;
-constexpr int mean_round_count = 64;
-
 constexpr Duration probe_period = 2s;
 constexpr int probe_stable_round_count = 4;
-// A queue that drains slowly looks stable.
-constexpr int max_base_delay_ratio = 6;
 
 }  // namespace
 
 void RateController::record_delay(TimePoint start_time, TimePoint now, Duration delay) {
   round_min_delay_ = std::min(round_min_delay_, std::max<Duration>(delay, 1us));
-  if (mean_delay_ == Duration::max()) {
-    base_delay_ = mean_delay_ = round_min_delay_;
-  }
+  base_delay_ = std::min(base_delay_, round_min_delay_);
   // A long queue must not slow the reaction to it, but a probe waits for its own effect.
   if (now - round_start_time_ >= get_target_delay() &&
       (!probe_ || start_time >= round_start_time_)) {
@@ -50,17 +39,11 @@ Duration RateController::get_target_delay() const {
 }
 
 void RateController::finish_round(Duration delay) {
+  period_min_delay_ = std::min(period_min_delay_, delay);
   if (probe_) {
     continue_probe(delay);
-  } else {
-    mean_delay_ += (delay - mean_delay_) / mean_round_count;
-    base_delay_ = std::min(base_delay_, mean_delay_);
-    if (probe_period_index_) {
-      update_window(delay);
-    } else {
-      const auto weight = std::min<int64_t>(delay / get_target_delay(), max_round_weight);
-      slow_round_count_ = weight == 0 ? 0 : slow_round_count_ + static_cast<int>(weight);
-    }
+  } else if (window_ < max_window || delay > get_target_delay()) {
+    update_window(delay);
     start_probe_if_due();
   }
   if (probe_) {
@@ -87,22 +70,12 @@ void RateController::update_window(Duration delay) {
 }
 
 void RateController::start_probe_if_due() {
-  if (probe_period_index_ && window_ == max_window) {
-    if (fast_round_count_ >= overload_round_count) {
-      probe_period_index_.reset();
-      slow_round_count_ = 0;
-    }
+  if (window_ == max_window) {
+    probe_period_index_.reset();
     return;
   }
-  if (!probe_period_index_) {
-    if (slow_round_count_ < overload_round_count) {
-      return;
-    }
-    fast_round_count_ = 0;
-    window_ = initial_window;
-  }
   const int64_t period_index = loop_.get_wall_time() / probe_period;
-  if (std::exchange(probe_period_index_, period_index) != period_index) {
+  if (std::exchange(probe_period_index_, period_index).value_or(period_index) != period_index) {
     increment_counter<"scheduler.probe">();
     probe_ = Probe{};
   }
@@ -112,10 +85,8 @@ void RateController::continue_probe(Duration delay) {
   const bool is_falling = delay < probe_->min_delay - probe_->min_delay / 16;
   probe_->min_delay = std::min(probe_->min_delay, delay);
   probe_->stable_round_count = is_falling ? 0 : probe_->stable_round_count + 1;
-  mean_delay_ =
-      is_falling ? delay : mean_delay_ + (delay - mean_delay_) / (probe_->stable_round_count + 1);
   if (probe_->stable_round_count == probe_stable_round_count) {
-    base_delay_ = std::min(mean_delay_, max_base_delay_ratio * base_delay_ + queue_delay_);
+    base_delay_ = std::exchange(period_min_delay_, Duration::max());
     probe_.reset();
   }
 }

@@ -54,8 +54,7 @@ class RateController {
   BlockInterval block_interval_{};
   // Of the unloaded path. It rises only at the end of a probe, to the lowest since the last one.
   Duration base_delay_ = 1h;
-  Duration mean_delay_ = Duration::max();
-  int slow_round_count_ = 0;
+  Duration period_min_delay_ = Duration::max();
   TimePoint round_start_time_ = loop_.get_time();
   Duration round_min_delay_ = Duration::max();
   int fast_round_count_ = 0;  // Consecutive rounds below the target.
