@@ -23,6 +23,30 @@ The quiet disks' p99 on an overloaded link was then 10.2 ms in `FairShare.OnlyTh
 
 Direct reads are not scheduled. A deep queue of reads of one hot block filled the primary's thread, so reads of one range now share a request.
 
+## Measured
+
+`bench/measure_overload.py --disk-rate N --warmup 6 --lead-time 3 DIR --scale 16 --workload fleet --duration 8`: 9,400 ops/s with the stores in memory, and a limit on
+each target's disk. These are single runs at a load average above 100 on 32 cores, so only large differences count. Each cell has the saved write's p99 in ms,
+first of all but the busiest 1% of disks and then of all, and the achieved ops/s.
+
+| Disk, MB/s | Windows | This scheduler | With a tolerance for a varying delay |
+|--:|---|---|---|
+| 38 | 1,166; 4,295; 9,000 | 830; 5,838; 8,770 | |
+| 45 | 583; 998; 9,360 | 47; 6,107; 8,340 | 62; 2,651; 9,660 |
+| 55 | 48; 57; 9,310 | 41; 2,886; 8,820 | 33; 1,460; 9,400 |
+
+At 38 MB/s the other disks alone probably overload the disk, because a small batch has several blocks of overhead. The goal of 10 ms is met only in the simulator (`FairShare`).
+
+**The scheduler is not work-conserving.** At 55 MB/s the windows carried the whole load at 57 ms, and the scheduler gave the busiest disks a backlog. Short commits mean small
+batches, which cost more for each block. On the machine's shared disk, at an eighth of the fleet, concurrent runs had a p99 of 231 ms with the windows and 1,787 with the
+scheduler, and 201 and 46 for the other disks. A second pair had 2,282 and 2,550. In memory, hosts and targets used 0.6 and 1.3 cores with either.
+
+The last column limits the rate only after 32 slow rounds, and takes the mean delay of a probe for the unloaded one. It is the commit "Limit the rate only after a lasting
+delay, and aim above the mean delay", which the next one reverts. It let a queue build up that its first probe then took for latency: the quiet disks had 96 ms on the simulated
+link, and 10.4 on the disk. Variants with a lower target lost the gain again. The simulated p99 is close to 10 ms in every variant.
+
+With 64 hosts that each keep 1,000 reads of one block in flight, a private disk on that shard stalled for under 0.05 s in one run of 10 s, against 1.1 to 3.4 s.
+
 ## Not built
 
 - Compaction and scrub keep their own pacing. The busiest disks yield to the delay that they cause.
