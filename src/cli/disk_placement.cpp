@@ -18,6 +18,9 @@ double get_fill_fraction(const PairUsage& pair) {
 
 // Only the pairs with the lowest value receive disks.
 int rank_condition(const PairUsage& pair) {
+  if (pair.is_closed) {
+    return 4;
+  }
   if (pair.health == HealthState::unavailable || pair.health == HealthState::writes_wait) {
     return 3;
   }
@@ -59,7 +62,8 @@ std::vector<double> compute_burdens(const std::vector<PairUsage>& pairs) {
 PairUsage get_pair_usage(const ClusterStatus& status) {
   PairUsage usage{.health = assess_health(status).state,
                   .is_draining = std::ranges::any_of(status.view.targets, &TargetEntry::is_drained),
-                  .disk_count = status.view.name_filter.count_names()};
+                  .disk_count = status.view.name_filter.count_names(),
+                  .is_closed = status.view.is_closed};
   for (const TargetStatus& target : status.targets) {
     uint64_t live_bytes = 0;
     for (const ShardReport& report : target.shards) {

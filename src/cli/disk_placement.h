@@ -12,6 +12,7 @@ struct PairUsage {
   uint64_t live_bytes = 0;      // Of the fuller store.
   uint64_t capacity_bytes = 0;  // Of the smaller store.
   uint64_t request_rate = 0;    // NBD requests per second, from all hosts.
+  bool is_closed = false;
 };
 
 PairUsage get_pair_usage(const ClusterStatus& status);

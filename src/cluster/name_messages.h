@@ -31,6 +31,12 @@ struct NameLookupReply {
 // The sender holds the creation locks of these names until it has inserted them.
 struct NameAddition {
   std::vector<NameHash> hashes;
+  std::optional<HostIdentity> mover;  // For HostEntry::move_epoch.
+};
+
+// Sets View::is_closed. It also makes the filter incomplete, so that a host counts the names.
+struct PairClosure {
+  bool is_closed = false;
 };
 
 // Makes the filter incomplete. The sender holds all creation locks while it inserts any names.
@@ -47,10 +53,10 @@ struct NameFilterRebuild {
 };
 
 // To every monitor, on name_change_channel of the pair. The leader answers once it is committed,
-// or with ErrorCode::stale if a rebuild no longer applies.
+// or with ErrorCode::stale if a rebuild no longer applies, or if the pair is closed to an addition.
 struct NameFilterRequest {
   ClusterId cluster_id{};
-  std::variant<NameAddition, NameFilterReset, NameFilterRebuild> change;
+  std::variant<NameAddition, NameFilterReset, NameFilterRebuild, PairClosure> change;
 };
 
 }  // namespace fencevol

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "host/disk/access/traffic.h"
+#include "host/disk/move/move_record.h"
 #include "protocol/attachment_wire.h"
 #include "protocol/channels.h"
 #include "protocol/rpc.h"
@@ -128,6 +129,19 @@ struct FindDiskPairRequest {
   std::string name;
 };
 
+// To the host that has the disk open, if any. Answered when the move has ended.
+struct MoveDiskRequest {
+  using Response = MoveProgress;
+  std::string name;
+  PairIndex destination{};
+};
+
+// Answered at once. Fails with ErrorCode::not_found unless the host is moving the disk.
+struct MoveProgressRequest {
+  using Response = MoveProgress;
+  std::string name;
+};
+
 using HostAdminRequest =
     std::variant<CreateDisksRequest, DeleteDisksRequest, ResizeDiskRequest, ListDisksRequest,
                  CheckMetadataRequest, HostReadinessRequest, HostEventsRequest,
@@ -135,12 +149,12 @@ using HostAdminRequest =
                  HostStatisticsRequest, ReleaseDiskRequest, RepairMetadataRequest,
                  FindDiskPairRequest, CreateSnapshotsRequest, DeleteSnapshotsRequest,
                  RollBackRequest, CloneRequest, ListSnapshotsRequest, ImportDifferenceRequest,
-                 SetDiskLimitsRequest>;
+                 SetDiskLimitsRequest, MoveDiskRequest, MoveProgressRequest>;
 using HostAdminResponse =
     std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport, HostReadiness,
                  std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics,
                  ReleaseDiskRequest::Response, RepairReport, RpcProbe, PairIndex, SnapshotCreation,
-                 std::vector<SnapshotInfo>>;
+                 std::vector<SnapshotInfo>, MoveProgress>;
 
 struct HostAdminCall {
   Duration

@@ -116,6 +116,7 @@ Status HostAdminService::listen() {
 }
 
 void HostAdminService::on_epoch_end(PairIndex pair) {
+  moves_.on_epoch_end();
   std::vector<uint64_t> failed_ids;
   for (const auto& [id, request] : disk_requests_) {
     if (request.pair->get_index() == pair) {
@@ -146,6 +147,9 @@ HostAdminService::Answer HostAdminService::handle_request(HostAdminCall call, Rp
   if (std::holds_alternative<HostEventsRequest>(request)) {
     co_return context_.events.get_events();
   }
+  if (const auto* query = std::get_if<MoveProgressRequest>(&request)) {
+    co_return make_response(moves_.get_progress(query->name));
+  }
   const Cancellation cancellation{
       [this, caller, timeout = call.timeout] {
         return !caller.is_connected() || context_.loop.get_time() - caller.accept_time >= timeout;
@@ -156,7 +160,30 @@ HostAdminService::Answer HostAdminService::handle_request(HostAdminCall call, Rp
   if (const auto* release = std::get_if<ReleaseDiskRequest>(&request)) {
     co_return co_await release_disk(release->name, cancellation);
   }
-  co_return co_await route_request(std::move(call), cancellation);
+  if (const auto* move = std::get_if<MoveDiskRequest>(&request)) {
+    co_return make_response(co_await moves_.move_disk(move->name, move->destination, cancellation));
+  }
+  co_return co_await follow_disk(std::move(call), cancellation);
+}
+
+HostAdminService::Answer HostAdminService::follow_disk(HostAdminCall call,
+                                                       Cancellation cancellation) {
+  const std::string* name = find_disk_name(call.request);
+  if (name == nullptr || call.pair || std::holds_alternative<FindDiskPairRequest>(call.request)) {
+    co_return co_await route_request(std::move(call), cancellation);
+  }
+  const bool is_passive = std::holds_alternative<DescribeDiskRequest>(call.request) ||
+                          std::holds_alternative<ListSnapshotsRequest>(call.request);
+  Result<HostAdminResponse> response;
+  do {
+    RequestRouter router(pairs_, cancellation);
+    const Result<PairIndex> pair = co_await router.find_pair(*name, is_passive);
+    if (!pair || std::exchange(call.pair, *pair) == *pair) {
+      co_return pair ? response : make_response(pair);
+    }
+    response = co_await route_request(call, cancellation);
+  } while (!response && pairs_.get_server().get_router().may_have_moved(response.error()));
+  co_return response;
 }
 
 HostAdminService::Answer HostAdminService::release_disk(std::string name,
@@ -189,12 +216,9 @@ HostAdminService::Answer HostAdminService::route_request(HostAdminCall call,
                .and_then(get_only_pair);
   }
   const bool is_search = std::holds_alternative<FindDiskPairRequest>(request);
-  if (const std::string* name = find_disk_name(request);
-      name != nullptr && (!call.pair || is_search)) {
+  if (is_search) {
     RequestRouter router(pairs_, cancellation);
-    pair = co_await router.find_pair(
-        *name, is_search || std::holds_alternative<DescribeDiskRequest>(request) ||
-                   std::holds_alternative<ListSnapshotsRequest>(request));
+    pair = co_await router.find_pair(*find_disk_name(request), /*is_passive=*/true);
   }
   if (!pair || is_search) {
     co_return make_response(pair);
@@ -399,7 +423,14 @@ void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAd
           [&](DescribeDiskRequest& query) {
             disks.describe_disk(std::move(query.name), finish_scan, scan_cancellation);
           },
-          [&](ListDisksRequest&) { disks.list_disks(finish); },
+          [&](ListDisksRequest&) {
+            disks.list_disks([finish](Result<std::vector<DiskInfo>> list) {
+              if (list) {
+                std::erase_if(*list, std::mem_fn(&DiskInfo::is_incoming));
+              }
+              finish(std::move(list));
+            });
+          },
           [&](CheckMetadataRequest&) { disks.check_metadata(finish_scan, scan_cancellation); },
           [&](RepairMetadataRequest& repair) {
             disks.repair_metadata(std::move(repair.options), finish_scan, scan_cancellation);
@@ -426,6 +457,8 @@ void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAd
             disks.list_snapshots(std::move(list), finish_scan, scan_cancellation);
           },
           [](FindDiskPairRequest&) {},
+          [](MoveDiskRequest&) {},
+          [](MoveProgressRequest&) {},
           [](HostReadinessRequest&) {},
           [](HostEventsRequest&) {},
           [](HostStatisticsRequest&) {},

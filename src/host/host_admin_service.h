@@ -4,6 +4,7 @@
 #include <map>
 
 #include "host/host_admin.h"
+#include "host/pairs/move_service.h"
 #include "host/pairs/request_router.h"
 
 namespace fencevol {
@@ -13,6 +14,7 @@ class HostAdminService {
   explicit HostAdminService(PairTable& pairs);
 
   Status listen();
+  MoveService& get_moves() { return moves_; }
   // Fails the disk requests in progress in `pair`.
   void on_epoch_end(PairIndex pair);
 
@@ -26,6 +28,8 @@ class HostAdminService {
   };
 
   Answer handle_request(HostAdminCall call, RpcCaller caller);
+  // Repeats route_request() if the disk has moved to another pair during it.
+  Answer follow_disk(HostAdminCall call, Cancellation cancellation);
   Answer route_request(HostAdminCall call, Cancellation cancellation);
   Answer release_disk(std::string name, Cancellation cancellation);
   Answer delete_disks(std::vector<std::string> names, Cancellation cancellation);
@@ -45,6 +49,7 @@ class HostAdminService {
   PairTable& pairs_;
   std::map<uint64_t, DiskRequest> disk_requests_;
   uint64_t next_request_id_ = 0;
+  MoveService moves_{pairs_};
   RpcServer<HostAdminCall, HostAdminResponse> server_;
   TaskScope probes_;
 };

@@ -22,7 +22,9 @@ class HostNode final : public Node {
         });
     if (!status) {
       context_.runtime.exit_with_error(status.error());
+      return;
     }
+    admin_.get_moves().start_settlements();
   }
 
   ~HostNode() override { pairs_.close_volumes(); }

@@ -77,8 +77,9 @@ Task<Result<std::monostate>> create_in_pair(AdminContext pair, CreateDisksReques
       .map([] { return std::monostate{}; });
 }
 
-// Returns the number of new disks for each pair.
-Task<std::vector<size_t>> place_disks(const PairSet& pairs, size_t disk_count) {
+}  // namespace
+
+Task<std::vector<PairUsage>> fetch_pair_usages(const PairSet& pairs) {
   const auto statuses = co_await pairs.call_each_pair<ClusterStatus>(
       [](AdminContext pair) { return fetch_quorum_status(pair.loop, pair.cluster); });
   std::vector<PairUsage> usages;
@@ -86,10 +87,8 @@ Task<std::vector<size_t>> place_disks(const PairSet& pairs, size_t disk_count) {
   for (const Result<ClusterStatus>& status : statuses) {
     usages.push_back(status ? get_pair_usage(*status) : PairUsage{});
   }
-  co_return distribute_disks(usages, disk_count);
+  co_return usages;
 }
-
-}  // namespace
 
 Task<Status> check_name_is_free(AdminContext context, std::string name, Duration timeout) {
   const PairSet pairs = co_await discover_pairs(context);
@@ -113,7 +112,7 @@ Task<Status> create_disks(AdminContext context, std::vector<std::string> names, 
       co_return status;
     }
     if (!context.pair) {
-      counts = co_await place_disks(pairs, names.size());
+      counts = distribute_disks(co_await fetch_pair_usages(pairs), names.size());
     }
   }
   std::vector<CreateDisksRequest> requests;
@@ -229,15 +228,16 @@ Task<Status> print_disks(AdminContext context, OutputFormat format, Duration tim
 
 Task<Status> print_disk_description(AdminContext context, std::string name, OutputFormat format,
                                     Duration timeout) {
-  const Result<PairIndex> pair = co_await find_disk_pair(context, name, timeout);
-  if (!pair) {
-    co_return forward_error(pair);
-  }
-  context.pair = *pair;
-  const auto disk = co_await query_host(context, DescribeDiskRequest{name}, timeout);
-  if (!disk) {
-    co_return forward_error(disk);
-  }
+  Result<PairIndex> pair;
+  Result<DiskDescription> disk;
+  context.pair.reset();
+  do {  // The disk can move between the two requests.
+    pair = co_await find_disk_pair({context.loop, context.cluster}, name, timeout);
+    if (!pair || std::exchange(context.pair, *pair) == *pair) {
+      co_return pair ? forward_error(disk) : forward_error(pair);
+    }
+    disk = co_await query_host(context, DescribeDiskRequest{name}, timeout);
+  } while (!disk);
   const DiskUsers users = co_await find_disk_users(context, name);
   const char* policy = disk->policy == DiskPolicy::single_writer ? "single-writer" : "shared";
   const DiskLimits& limits = disk->limits;

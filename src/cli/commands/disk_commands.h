@@ -6,6 +6,12 @@
 
 namespace fencevol {
 
+class PairSet;
+struct PairUsage;
+
+// A pair that does not answer counts as unavailable.
+Task<std::vector<PairUsage>> fetch_pair_usages(const PairSet& pairs);
+
 // `timeout` bounds the wait for the host's answer. A change is sent once and never repeated.
 // Without context.pair, distribute_disks() chooses the pairs.
 Task<Status> create_disks(AdminContext context, std::vector<std::string> names, uint64_t size,

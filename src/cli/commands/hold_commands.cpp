@@ -43,6 +43,15 @@ Duration get_remaining_time(const EventLoop& loop, TimePoint deadline) {
   return std::max(deadline - loop.get_time(), Duration{});
 }
 
+Task<Result<View>> wait_for_current_view(AdminContext pair, TimePoint deadline) {
+  Result<View> view = co_await fetch_current_view(pair.loop, pair.cluster);
+  while (!view && pair.loop.get_time() < deadline) {
+    co_await sleep_for(pair.loop, poll_interval);
+    view = co_await fetch_current_view(pair.loop, pair.cluster);
+  }
+  co_return view;
+}
+
 // Succeeds only if `action` has succeeded for every pair that the cluster has afterwards. Its
 // second argument is FenceHostRequest::accepts_outage: one pair must not keep the VMs of the others
 // from restarting elsewhere.
@@ -62,11 +71,7 @@ Task<Status> run_on_every_pair(AdminContext context, TimePoint deadline,
       co_return status;
     }
     completed_count = pairs.get_count();
-    Result<View> view = co_await fetch_current_view(context.loop, context.cluster);
-    while (!view && context.loop.get_time() < deadline) {
-      co_await sleep_for(context.loop, poll_interval);
-      view = co_await fetch_current_view(context.loop, context.cluster);
-    }
+    const Result<View> view = co_await wait_for_current_view(context, deadline);
     if (!view) {
       co_return forward_error(add_error_context("cannot confirm the number of pairs", view));
     }
@@ -95,15 +100,44 @@ Task<Status> fence_in_pair(AdminContext pair, std::string name, Duration timeout
   });
 }
 
+// Returns whether the host has begun to move clients to a pair in an epoch that is not revoked.
+Task<Result<bool>> has_unrevoked_move(AdminContext context, std::string name, TimePoint deadline) {
+  const PairSet pairs = co_await discover_pairs(context);
+  if (pairs.get_count() == 1) {
+    co_return false;
+  }
+  const auto views = co_await pairs.call_each_pair<View>(
+      [deadline](AdminContext pair) { return wait_for_current_view(pair, deadline); });
+  co_return pairs.combine_errors(views).map([&] {
+    return std::ranges::any_of(views, [&](const Result<View>& view) {
+      const auto host = std::ranges::find(view->hosts, name, &HostEntry::name);
+      return host != view->hosts.end() && host->move_epoch > host->revoked_epoch;
+    });
+  });
+}
+
 // Returns the sum of the host's new epochs in the pairs that it has joined, as `status` does.
 Task<Result<uint64_t>> fence_in_every_pair(AdminContext context, std::string name,
                                            Duration timeout) {
-  Result<uint64_t> epoch_sum = tl::unexpected(Error{ErrorCode::not_found});
-  const Status status = co_await run_on_every_pair(
-      context, context.loop.get_time() + timeout, [&](AdminContext pair, bool accepts_outage) {
-        return fence_in_pair(pair, name, timeout, accepts_outage, epoch_sum);
-      });
-  co_return status ? epoch_sum : forward_error(status);
+  const TimePoint deadline = context.loop.get_time() + timeout;
+  while (true) {
+    Result<uint64_t> epoch_sum = tl::unexpected(Error{ErrorCode::not_found});
+    const Status status =
+        co_await run_on_every_pair(context, deadline, [&](AdminContext pair, bool accepts_outage) {
+          return fence_in_pair(pair, name, timeout, accepts_outage, epoch_sum);
+        });
+    if (!status) {
+      co_return forward_error(status);
+    }
+    // A client may have moved from a pair that was fenced late to one that was fenced early.
+    const Result<bool> has_move = co_await has_unrevoked_move(context, name, deadline);
+    if (!has_move || !*has_move) {
+      co_return has_move ? epoch_sum : forward_error(has_move);
+    }
+    if (context.loop.get_time() >= deadline) {
+      co_return make_error(ErrorCode::timeout, "{} keeps moving open disks; add --hold", name);
+    }
+  }
 }
 
 Task<Status> check_hold_decision(AdminContext context, HoldChange change, const Status& decision) {

@@ -281,6 +281,7 @@ Json convert_statuses(const PairSet& pairs, const std::vector<ClusterStatus>& st
     entry.update(entries[index]);
     const View& view = statuses[index].view;
     if (statuses.size() > 1) {
+      entry["is_closed"] = view.is_closed;
       entry["name_filter"] = {
           {"is_complete", !statuses[index].is_view_unconfirmed && view.is_name_filter_complete() &&
                               !view.name_filter.is_saturated},

@@ -76,6 +76,7 @@ std::unique_ptr<CommandGroup> add_snapshot_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_inspection_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_application_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_attachment_group(CommandLine& line);
+std::unique_ptr<CommandGroup> add_pair_group(CommandLine& line);
 std::unique_ptr<CommandGroup> add_node_group(CommandLine& line);
 
 void add_transfer_options(CLI::App& command, std::string& host_name, bool& is_quiet);

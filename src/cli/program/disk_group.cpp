@@ -1,6 +1,7 @@
 // The options of `disk ...`.
 #include "cli/commands/disk_commands.h"
 #include "cli/commands/image_commands.h"
+#include "cli/commands/move_commands.h"
 #include "cli/commands/snapshot_commands.h"
 #include "cli/program/command_line.h"
 
@@ -107,8 +108,22 @@ class DiskGroup final : public CommandGroup {
     for (CLI::App* command : {&create, &resize, &remove, &rename, &set}) {
       line_.add_json_outcome_flag(*command);
     }
+    add_move_command(disk);
     add_clone_command(disk);
     add_image_commands(disk);
+  }
+
+  void add_move_command(CLI::App& disk) {
+    CLI::App& move = line_.add_admin_command(
+        disk, "move", "Move a disk to another pair, also while a VM uses it",
+        [this](AdminContext context) {
+          return move_disk(context, name_, *line_.get_pair(), line_.get_timeout());
+        });
+    move.add_option("NAME", name_)->required();
+    line_.add_pair_option(move);
+    move.get_option("--pair")->description("The destination")->required();
+    line_.add_timeout_option(move, 24h);
+    line_.add_json_outcome_flag(move);
   }
 
   void add_clone_command(CLI::App& disk) {

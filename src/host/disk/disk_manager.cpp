@@ -7,6 +7,7 @@
 #include "host/disk/attachment/disk_attachment.h"
 #include "host/disk/catalog/layer_usage.h"
 #include "host/disk/catalog/snapshot_maintenance.h"
+#include "host/disk/move/move_table.h"
 #include "host/disk/repair/foreign_data.h"
 #include "host/disk/repair/metadata_check.h"
 #include "host/disk/repair/metadata_repair.h"
@@ -18,7 +19,10 @@ namespace {
 constexpr Duration background_interval = 1s;
 
 DiskInfo get_disk_info(const CatalogEntry& entry) {
-  return {entry.id, entry.name, entry.size};
+  return {.id = entry.id,
+          .name = entry.name,
+          .size = entry.size,
+          .is_incoming = entry.get_move_state() == MoveState::incoming};
 }
 
 DiskInfo get_export_info(const CatalogEntry& entry, const std::string& name) {
@@ -224,6 +228,8 @@ class DiskManagerImpl final : public DiskManager {
 
   bool is_volume_full() const override { return allocator_.is_volume_full(); }
 
+  MoveTable* get_moves() override { return &moves_; }
+
   void cancel_cleanups() override {
     cleanup_cancellation_.is_requested = [] { return true; };
   }
@@ -271,8 +277,10 @@ class DiskManagerImpl final : public DiskManager {
       open_disks_.commit_writes(resource.disk_id, std::move(answer));
     } else if (resource.lock_namespace == AdvisoryNamespace::application) {
       open_disks_.wait_for_lock_releases(resource.disk_id, nullptr, std::move(answer));
+    } else if (moves_.handle_probe(resource)) {
+      answer();
     } else if (resource.lock_namespace == AdvisoryNamespace::disk_maintenance) {
-      // Only get_nesting_resource() is probed in this namespace.
+      // Only the probe of get_nesting_resource() needs this wait.
       open_disks_.wait_for_ending_clients(std::move(answer));
     } else {
       answer();
@@ -434,7 +442,7 @@ class DiskManagerImpl final : public DiskManager {
   }
 
   // The open lock precedes the probe, so of two concurrent opens at least one sees the other.
-  Task<Result<ProbedDisk>> lock_and_probe_disk(std::string name,
+  Task<Result<ProbedDisk>> lock_and_probe_disk(std::string name, DiskOpener opener,
                                                Function<bool()>& is_client_closed) {
     // I23: no client reads an extent before the foreign data is gone.
     if (const Status status = co_await foreign_data_.recover_volume(); !status) {
@@ -444,10 +452,15 @@ class DiskManagerImpl final : public DiskManager {
     if (!entry) {
       co_return forward_error(entry);
     }
+    const CatalogEntry listed = *entry;
+    co_await moves_.interrupt_move(listed, opener);
     auto reference =
-        std::make_unique<OpenDiskTable::Reference>(open_disks_, get_export_info(*entry, name));
+        std::make_unique<OpenDiskTable::Reference>(open_disks_, get_export_info(listed, name));
     co_await reference->wait_for_open_lock();
-    entry = co_await catalog_.reload_entry(*entry);
+    entry = co_await catalog_.reload_entry(listed);
+    if (has_left_pair(listed, entry)) {
+      co_return make_moved_disk_error(name);
+    }
     if (!entry) {
       co_return forward_error(entry);
     }
@@ -477,7 +490,8 @@ class DiskManagerImpl final : public DiskManager {
   Task<Result<std::unique_ptr<DiskHandle>>> open_disk(std::string name,
                                                       std::optional<uint64_t> reopened_id,
                                                       Function<bool()> is_client_closed) {
-    Result<ProbedDisk> disk = co_await lock_and_probe_disk(std::move(name), is_client_closed);
+    Result<ProbedDisk> disk = co_await lock_and_probe_disk(
+        std::move(name), {.reopened_id = reopened_id}, is_client_closed);
     if (!disk) {
       co_return forward_error(disk);
     }
@@ -487,7 +501,8 @@ class DiskManagerImpl final : public DiskManager {
 
   Task<Result<std::shared_ptr<Attachment>>> open_attachment(std::string name, ClientToken token,
                                                             Function<bool()> is_cancelled) {
-    Result<ProbedDisk> disk = co_await lock_and_probe_disk(std::move(name), is_cancelled);
+    Result<ProbedDisk> disk =
+        co_await lock_and_probe_disk(std::move(name), {.token = token}, is_cancelled);
     if (!disk) {
       co_return forward_error(disk);
     }
@@ -543,6 +558,11 @@ class DiskManagerImpl final : public DiskManager {
   MetadataRepair repair_{store_,        catalog_,   reservations_, stamps_,
                          foreign_data_, summaries_, maintenance_,  writers_};
   RecoveryCleanup recovery_{volume_, reservations_, maintenance_};
+  MoveTable moves_{
+      {layer_context_, maintenance_, collector_, foreign_data_, summaries_, attachment_claims_},
+      [this](Task<Status> task, Callback<Status> done) {
+        start_request(std::move(task), std::move(done));
+      }};
   Inspection inspection_{store_.make_passive_store(), allocator_};
 
   std::optional<Status> open_status_;

@@ -22,6 +22,7 @@
 namespace fencevol {
 
 class Attachment;
+class MoveTable;
 
 struct DiskInfo {
   uint64_t id = 0;  // Never reused.
@@ -29,6 +30,7 @@ struct DiskInfo {
   uint64_t size = 0;
   bool is_snapshot = false;       // It is read-only, and `name` is DISK@SNAPSHOT.
   bool is_write_through = false;  // Known only to a handle and a DiskDescription.
+  bool is_incoming = false;       // The unfinished copy of a move. Only list_disks() returns one.
 };
 
 // `single_writer`: one client at a time can write, on all hosts together.
@@ -342,6 +344,9 @@ class DiskManager {
   virtual uint64_t get_journal_transaction_count() const = 0;
   // As HostReport::is_volume_full.
   virtual bool is_volume_full() const = 0;
+
+  // Null only in a test double.
+  virtual MoveTable* get_moves() { return nullptr; }
 
   // For a clean stop: deletions and shrinks leave the rest of their extents to RecoveryCleanup.
   virtual void cancel_cleanups() {}

@@ -75,6 +75,11 @@ Status AttachmentService::load_tokens() {
   if (snapshot && snapshot->cluster_id == context_.cluster.cluster_id &&
       snapshot->host_name == context_.node.name) {
     tokens_ = std::move(snapshot->tokens);
+    for (const auto& [token, saved] : tokens_) {
+      for (const auto& [disk_name, pair] : saved.move_destinations) {
+        decide_move({token, disk_name});
+      }
+    }
   } else if (!snapshot && snapshot.error().code == ErrorCode::corruption) {
     log_warning("this host's tokens are lost: {}", snapshot.error().message);
   } else if (!snapshot && snapshot.error().code != ErrorCode::not_found) {
@@ -170,6 +175,13 @@ Task<Result<AttachmentRoute>> AttachmentService::route_export(ExportName name) {
 }
 
 Task<Result<AttachmentRoute>> AttachmentService::route_attachment(AttachmentKey key) {
+  while (is_moving(key)) {
+    co_await changes_.wait_for_change();
+  }
+  if (!has_attachment(key)) {
+    co_return make_error(ErrorCode::not_found, "token {} has detached disk '{}'",
+                         format_client_token(key.token), key.disk_name);
+  }
   const PairIndex pair = tokens_.at(key.token).disk_pairs.at(key.disk_name);
   if (to_integer(pair) >= router_.list_pairs().size()) {
     if (const Status status = co_await router_.wait_for_pair_count(); !status) {
@@ -291,8 +303,7 @@ Task<AttachmentReply> AttachmentService::run_locked(ClientToken token, Task<Stat
   if (status) {
     locked_tokens_.insert(token);
     status = co_await task;
-    locked_tokens_.erase(token);
-    changes_.notify_waiters();
+    unlock_token(token);
   }
   co_return status.map([&] {
     return tokens_.contains(token) ? std::vector{get_token_status(token)}
@@ -335,6 +346,15 @@ Task<Status> AttachmentService::find_serving_pair(AttachmentRoute& route) {
   co_return co_await route.pair->wait_for_epoch();
 }
 
+Task<bool> AttachmentService::has_moved_disk(Routes routes, Predicate is_cancelled) {
+  Routes current = routes;
+  Task<Status> search =
+      run_for_each(current, [this](AttachmentRoute& route) { return find_serving_pair(route); });
+  const Status status = co_await run_until_cancelled(std::move(search), std::move(is_cancelled));
+  co_return status &&
+      !std::ranges::equal(routes, current, {}, &AttachmentRoute::pair, &AttachmentRoute::pair);
+}
+
 // Every disk has its claim and meets its precondition before any header changes.
 Task<Status> AttachmentService::attach_disks(ClientToken token, AttachRequest request,
                                              Predicate is_cancelled) {
@@ -356,6 +376,7 @@ Task<Status> AttachmentService::attach_disks(ClientToken token, AttachRequest re
                                                         request.predecessor, is_cancelled);
   });
   status = co_await preparation;
+  const bool may_have_moved = !status && router_.may_have_moved(status.error());
   if (status && !is_cancelled()) {
     status = co_await run_on_tables(routes, &AttachmentTable::commit_attach);
   }
@@ -368,6 +389,9 @@ Task<Status> AttachmentService::attach_disks(ClientToken token, AttachRequest re
   if (!status) {
     // An attachment that cannot be undone has lost its claim, so it blocks nobody.
     std::ignore = co_await run_on_tables(routes, &AttachmentTable::undo_attach);
+    if (may_have_moved && co_await has_moved_disk(routes, is_cancelled)) {
+      co_return co_await attach_disks(token, std::move(request), std::move(is_cancelled));
+    }
     co_return status;
   }
   for (const AttachmentRoute& route : routes) {

@@ -31,6 +31,20 @@ class AttachmentService {
   void start_request(AttachmentRequest request, std::function<bool()> is_cancelled,
                      Callback<AttachmentReply> done);
 
+  // The rest is in attachment_moves.cpp.
+  // Whether the registry of `pair` should have a record of `key`.
+  bool is_record_expected(const AttachmentKey& key, PairIndex pair) const;
+  // No request of a locked token starts. Fails if it is locked, or a move of it is undecided.
+  bool try_lock_token(ClientToken token);
+  void unlock_token(ClientToken token);
+  // Precedes the commit of a move. The attachment has no route until finish_move().
+  void begin_move(const AttachmentKey& key, PairIndex destination);
+  void finish_move(const AttachmentKey& key, bool has_moved);
+  // Calls finish_move() once a search has found the disk, and removes the other pair's record.
+  void decide_move(AttachmentKey key);
+  // For a clean stop. The next process decides them.
+  void cancel_move_decisions() { move_tasks_.reset(); }
+
  private:
   using Predicate = std::function<bool()>;
   using Routes = std::vector<AttachmentRoute>;
@@ -45,6 +59,8 @@ class AttachmentService {
   Task<Status> run_until_cancelled(Task<Status> task, Predicate is_cancelled);
 
   Task<Status> attach_disks(ClientToken token, AttachRequest request, Predicate is_cancelled);
+  // Returns whether a search finds another pair for one of the disks.
+  Task<bool> has_moved_disk(Routes routes, Predicate is_cancelled);
   Status validate_disk_names(ClientToken token, const std::vector<std::string>& disk_names) const;
   Task<Status> find_serving_pair(AttachmentRoute& route);
   Task<Status> hand_over_disks(ClientToken token, Predicate is_cancelled);
@@ -54,6 +70,9 @@ class AttachmentService {
   // unless it is stale.
   Task<Result<AttachmentRoute>> route_attachment(AttachmentKey key);
   Task<Status> wait_for_attachment(AttachmentRoute& route);
+
+  bool is_moving(const AttachmentKey& key) const;
+  Task<> run_move_decision(AttachmentKey key);
 
   Result<ClientToken> find_token(const std::string& client) const;
   Result<ClientToken> create_token(const std::string& alias);
@@ -68,6 +87,7 @@ class AttachmentService {
   std::set<ClientToken> unconfirmed_tokens_;  // Their first attach is running; they are not saved.
   ChangeNotifier changes_;
   TaskScope tasks_;
+  std::optional<TaskScope> move_tasks_{std::in_place};
 };
 
 }  // namespace fencevol::nbd

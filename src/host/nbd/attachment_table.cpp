@@ -181,7 +181,7 @@ Task<Status> AttachmentTable::run_operation(AttachmentKey key, Operation operati
 Task<Status> AttachmentTable::run_locked(EntryPointer entry, Task<Status> task) {
   // A cancellation destroys this variable before the parameter `entry`, which the task uses.
   Task<Status> locked_task = std::move(task);
-  while (entry->is_locked) {
+  while (entry->is_locked || entry->is_moving) {
     co_await changes_.wait_for_change();
   }
   if (entry->is_removed) {
@@ -421,6 +421,61 @@ void AttachmentTable::remove_handle(const AttachmentKey& key, const DiskHandle& 
   entry->handle = nullptr;
   entry->is_client_closed = nullptr;
   changes_.notify_waiters();
+}
+
+std::vector<AttachmentKey> AttachmentTable::list_open_attachments(uint64_t disk_id) const {
+  std::vector<AttachmentKey> keys;
+  for (const auto& [key, entry] : entries_) {
+    if (entry->attachment && entry->attachment->get_info().id == disk_id) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+bool AttachmentTable::is_movable(const AttachmentKey& key) const {
+  const Entry& entry = *entries_.at(key);
+  return entry.is_confirmed && !entry.is_locked && !entry.needs_commit && !is_stopping_ &&
+         records_.at(key).state == ClientState::open;
+}
+
+void AttachmentTable::set_moving(const AttachmentKey& key, bool is_moving) {
+  if (const EntryPointer entry = find_entry(key)) {
+    entry->is_moving = is_moving;
+    changes_.notify_waiters();
+  }
+}
+
+SavedAttachment AttachmentTable::make_suspended_record(const AttachmentKey& key) const {
+  SavedAttachment record = records_.at(key);
+  record.state = ClientState::suspended;
+  record.position = entries_.at(key)->attachment->get_position();
+  return record;
+}
+
+void AttachmentTable::remove_moved_attachment(const AttachmentKey& key) {
+  const EntryPointer entry = entries_.extract(key).mapped();
+  records_.erase(key);
+  committer_.schedule_commit();
+  entry->is_removed = true;
+  entry->is_confirmed = entry->is_moving = false;
+  spawn_task(close_moved_entry(entry));
+}
+
+Task<Status> AttachmentTable::close_moved_entry(EntryPointer entry) {
+  co_await entry->attachment->close_attachment();
+  co_return {};
+}
+
+void AttachmentTable::insert_attachment(const AttachmentKey& key, SavedAttachment record) {
+  records_[key] = std::move(record);
+  committer_.schedule_commit();
+  if (!is_stopping_) {
+    const EntryPointer entry = add_entry(key);
+    entry->is_confirmed = entry->is_moving = true;
+    ++first_attempt_count_;
+    spawn_task(resume_until_decided(entry));
+  }
 }
 
 void AttachmentTable::shut_down() {

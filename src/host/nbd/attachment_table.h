@@ -65,6 +65,21 @@ class AttachmentTable {
   AttachmentStatus get_status(const AttachmentKey& key) const;
   std::vector<std::pair<ClientToken, AttachmentStatus>> list_attachments() const;
 
+  // For ClientTransfer. Returns the attachments that have the disk open.
+  std::vector<AttachmentKey> list_open_attachments(uint64_t disk_id) const;
+  // Whether the attachment is open and no operation of it is running.
+  bool is_movable(const AttachmentKey& key) const;
+  // While it is set, no operation of the attachment starts.
+  void set_moving(const AttachmentKey& key, bool is_moving);
+  // These two require that it is moving, and that its writes are committed.
+  SavedAttachment make_suspended_record(const AttachmentKey& key) const;
+  void remove_moved_attachment(const AttachmentKey& key);
+  bool has_record(const AttachmentKey& key) const {
+    return records_.contains(key) || entries_.contains(key);
+  }
+  // Requires an epoch, and not has_record(). The attachment is then moving, and resumes afterwards.
+  void insert_attachment(const AttachmentKey& key, SavedAttachment record);
+
   // Suspends each attachment once its connection is closed.
   void shut_down();
   // These four are as those of PendingReconnects.
@@ -81,6 +96,7 @@ class AttachmentTable {
     bool is_confirmed = false;
     DetachMode detach_mode = DetachMode::undo;
     bool is_locked = false;  // An operation is running.
+    bool is_moving = false;
     bool is_removed = false;
     bool needs_commit = false;           // The volume may still have its reservation.
     const DiskHandle* handle = nullptr;  // Of the connection.
@@ -99,6 +115,7 @@ class AttachmentTable {
   Task<Status> run_locked(EntryPointer entry, Task<Status> task);
   Task<Status> resume_until_decided(EntryPointer entry);
   Task<Status> close_when_stale(EntryPointer entry);
+  static Task<Status> close_moved_entry(EntryPointer entry);
   Task<Status> suspend_when_disconnected(EntryPointer entry);
 
   // These require the entry's lock.

@@ -100,9 +100,11 @@ Task<> ClientConnection::commit_acknowledged_writes() {
 }
 
 void ClientConnection::on_epoch_end() {
+  // Its disk may have moved, which only a reconnect finds out.
+  const bool is_moving = is_paused_ && transmission_->is_idle();
   close_task_.cancel_all();
   commit_task_.cancel_all();
-  if (session_->is_attachment_suspended()) {
+  if (is_moving || session_->is_attachment_suspended()) {
     is_suspended_by_fence_ = true;
     socket_.close_stream();
   }
@@ -389,7 +391,7 @@ void ClientConnection::update_close_timeout(bool is_waiting_for_client) {
 
 void ClientConnection::continue_close() {
   const bool is_busy = handshake_ ? handshake_->is_running_option() : !transmission_->is_idle();
-  if (is_busy || !close_task_.is_empty()) {
+  if (is_busy || is_paused_ || !close_task_.is_empty()) {
     return;
   }
   // Whether the client may resume depends on whether it gets these replies.

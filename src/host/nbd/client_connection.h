@@ -91,6 +91,19 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   // As Server::abandon_shutdown().
   void abandon_shutdown();
 
+  // The rest is for ClientTransfer, and is in client_transfer.cpp.
+  const DiskSession& get_session() const { return *session_; }
+  // Requires an open disk. Returns why the client cannot follow it to another pair, or an empty
+  // text.
+  std::string_view find_move_obstacle(const LockHolders& holders) const;
+  // While it is paused, the connection starts no request, keeps its disk open, and is not
+  // destroyed.
+  void set_paused(bool is_paused);
+  bool is_drained() const { return transmission_->is_idle() && close_task_.is_empty(); }
+  // Requires that it is paused and drained. Closes the disk and opens it in `pair`, or else ends
+  // the connection. It is drained again afterwards.
+  void start_reopen(PairReference pair);
+
  private:
   enum class State : uint8_t { serving, closing, closing_for_clean_stop };
 
@@ -125,6 +138,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void update_close_timeout(bool is_waiting_for_client);
   void continue_close();
   Task<> close_disk();
+  Task<> reopen_disk(PairReference pair);
   Task<> wait_for_promise_end();
   Task<> wait_for_exiting_holders();
   void abort_connection();
@@ -143,6 +157,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   State state_ = State::serving;
   bool has_reported_reconnect_ = false;
   bool has_exited_with_locks_ = false;
+  bool is_paused_ = false;
   bool is_suspended_by_fence_ = false;
   bool has_timed_out_ = false;  // The host, not the client, has closed the socket.
   // The rest of Limits::close_timeout, as of the time when `timeout_timer_` was last started.

@@ -487,6 +487,12 @@ void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_
   }
 }
 
+void ClientRegistry::add_moved_client(const ProcessIdentity& client, const DiskInfo& disk,
+                                      WriterState writer, std::optional<OpenHistory> history) {
+  records_[{client, disk.id}] = {history ? ClientState::suspended : ClientState::stale,
+                                 compute_name_checksum(disk.name), history, std::move(writer)};
+}
+
 void ClientRegistry::forbid_resume(const ProcessIdentity& client, uint64_t disk_id) {
   if (const auto record = records_.find({client, disk_id}); record != records_.end()) {
     record->second.may_resume = false;

@@ -115,6 +115,11 @@ class ClientRegistry {
   void remove_handle(const ProcessIdentity& client, uint64_t disk_id,
                      std::optional<OpenHistory> history, bool is_flushed = false);
 
+  // For a client whose disk has moved here, and whose writes are committed. It is suspended as by a
+  // clean stop at `history`, or else stale.
+  void add_moved_client(const ProcessIdentity& client, const DiskInfo& disk, WriterState writer,
+                        std::optional<OpenHistory> history);
+
   // Makes the client stale where a clean stop would suspend it.
   void forbid_resume(const ProcessIdentity& client, uint64_t disk_id);
   // Whether `client` or one of its ancestors is among the lock holders `holders`.

@@ -35,6 +35,7 @@ class DiskSession {
   bool has_attachment() const { return attachments_ != nullptr; }
   // Null unless the handle of an attachment is open.
   Attachment* get_attachment() const { return attachment_; }
+  const AttachmentKey& get_attachment_key() const { return attachment_key_; }
   // Whether a fence has suspended the attachment of the open handle.
   bool is_attachment_suspended() const {
     return attachment_ != nullptr && attachments_->is_suspended(attachment_key_);

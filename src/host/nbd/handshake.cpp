@@ -253,7 +253,10 @@ Task<> Handshake::route_option() {
   if (name) {
     pair = co_await route_export(*name);
   }
-  if (pair) {
+  if (pair && option_->failure && option_->failure->first == (*pair)->get_index()) {
+    send_export_error(Error(option_->failure->second));
+    option_.reset();
+  } else if (pair) {
     option_->pair = std::move(*pair);
   } else if (option_->type == option_export_name || pair.error().code == ErrorCode::stale) {
     end_with_error(pair.error());
@@ -262,6 +265,22 @@ Task<> Handshake::route_option() {
     option_.reset();
   }
   control_.schedule_progress();
+}
+
+void Handshake::fail_disk_option(const Error& error) {
+  if (!option_->token && router_.may_have_moved(error)) {
+    option_->failure.emplace(std::exchange(option_->pair, nullptr)->get_index(), error);
+  } else {
+    send_export_error(error);
+  }
+}
+
+void Handshake::send_export_error(const Error& error) {
+  if (option_->type == option_export_name) {
+    end_with_error(error);
+  } else {
+    send_error(make_export_error(error));
+  }
 }
 
 void Handshake::refuse_long_option() {
@@ -312,7 +331,7 @@ Task<> Handshake::negotiate_dirty_bitmaps(DiskManager& disks) {
   if (older_names) {
     negotiate_meta_contexts(*older_names);
   } else {
-    send_error(make_export_error(older_names.error()));
+    fail_disk_option(older_names.error());
   }
 }
 
@@ -348,7 +367,9 @@ Task<> Handshake::run_disk_option(DiskManager& disks) {
   } else {
     co_await describe_export(disks);
   }
-  option_.reset();
+  if (option_ && option_->pair) {
+    option_.reset();
+  }
   control_.schedule_progress();
 }
 
@@ -407,6 +428,9 @@ Task<> Handshake::list_exports() {
 
 Task<> Handshake::send_export_names(DiskList disks) {
   for (const DiskInfo& disk : *disks) {
+    if (disk.is_incoming) {
+      continue;
+    }
     while (!socket_.can_charge(sizeof(OptionReplyHeader) + sizeof(Big32) + disk.name.size()) ||
            socket_.get_queued_bytes() >= max_list_output_size) {
       co_await output_sent_.wait();
@@ -432,7 +456,7 @@ Task<> Handshake::describe_export(DiskManager& disks) {
         [&](auto done) { disks.find_disk(option_->disk_name, std::move(done)); });
   }
   if (!disk) {
-    send_error(make_export_error(disk.error()));
+    fail_disk_option(disk.error());
     co_return;
   }
   send_reply(reply_info, get_wire_bytes(ExportInfo{.size = disk->size,
@@ -451,7 +475,7 @@ Task<> Handshake::describe_export(DiskManager& disks) {
 Task<> Handshake::open_export_by_name(DiskManager& disks) {
   const std::string name(option_->data.begin(), option_->data.end());
   if (const Status status = co_await open_disk(disks); !status) {
-    end_with_error(status.error());
+    fail_disk_option(status.error());
     co_return;
   }
   static constexpr std::array<uint8_t, export_name_padding_size> padding{};

@@ -49,8 +49,9 @@ class Handshake {
     Bytes data;          // Empty if the option is too long to be kept.
     PairReference pair;  // Of the disk that the option names, once it is known.
     std::string disk_name;
-    std::optional<ClientToken> token;        // Of the attachment that the option names.
-    std::optional<uint64_t> min_start_time;  // As in its AttachmentRoute.
+    std::optional<ClientToken> token;                    // Of the attachment that the option names.
+    std::optional<uint64_t> min_start_time;              // As in its AttachmentRoute.
+    std::optional<std::pair<PairIndex, Error>> failure;  // See PairRouter::may_have_moved().
   };
 
   size_t consume_client_flags(ByteView data);
@@ -61,6 +62,9 @@ class Handshake {
   Result<std::string> get_export_name() const;
   Task<Result<PairReference>> route_export(std::string text);
   Task<> route_option();
+  // Answers the option with `error`, unless it is to be routed again.
+  void fail_disk_option(const Error& error);
+  void send_export_error(const Error& error);
   void refuse_long_option();
 
   void enable_structured_replies();

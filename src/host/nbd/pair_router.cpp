@@ -7,6 +7,7 @@ namespace {
 
 // A pair that a search waits for may have been a candidate only because a monitor was recovering.
 constexpr Duration lookup_interval = 1s;
+constexpr Duration settlement_poll_interval = 10ms;
 
 }  // namespace
 
@@ -39,13 +40,18 @@ Task<Result<PairReference>> PairRouter::find_pair(std::string name, bool is_pass
 
 Task<Result<PairReference>> PairRouter::find_literal_name(std::string name, bool is_passive,
                                                           std::vector<PairIndex>& awaited_pairs) {
+  // A search misses a disk that moves wholly between its reads of the two pairs.
+  bool has_missed = false;
   while (true) {
     awaited_pairs.clear();
     const std::vector<PairIndex> candidates = co_await find_candidates(name);
     std::vector<Task<SearchResult>> tasks;
     tasks.push_back(search_pairs(candidates, name, is_passive, awaited_pairs));
     tasks.push_back(wait_for_other_candidates(name, candidates));
-    if (SearchResult result = co_await race_tasks(std::move(tasks))) {
+    SearchResult result = co_await race_tasks(std::move(tasks));
+    const bool is_miss = result && !*result && result->error().code == ErrorCode::not_found;
+    const bool had_missed = std::exchange(has_missed, is_miss);
+    if (result && (!is_miss || had_missed || candidates.empty())) {
       co_return std::move(*result);
     }
   }
@@ -60,14 +66,17 @@ Task<PairRouter::SearchResult> PairRouter::search_pairs(std::vector<PairIndex> c
   }
   awaited_pairs = candidates;
   Result<PairReference> result = make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
+  std::vector<PairIndex> unsettled_pairs;
   Condition answered;
   TaskScope lookups;
   for (const PairIndex index : candidates) {
     const PairReference pair = get_pair(index).acquire_reference();
     lookups.spawn(pair->find_disk(name, is_passive), [&, pair](const Result<DiskInfo>& disk) {
       std::erase(awaited_pairs, pair->get_index());
-      // A pair that has failed otherwise may have the disk.
-      if (!result && (disk || result.error().code == ErrorCode::not_found)) {
+      if (!disk && disk.error().code == ErrorCode::busy) {
+        unsettled_pairs.push_back(pair->get_index());
+      } else if (!result && (disk || result.error().code == ErrorCode::not_found)) {
+        // A pair that has failed otherwise may have the disk.
         result = disk.map([&pair](const DiskInfo&) { return pair; });
       }
       answered.notify_all();
@@ -75,6 +84,13 @@ Task<PairRouter::SearchResult> PairRouter::search_pairs(std::vector<PairIndex> c
   }
   while (!result && !lookups.is_empty()) {
     co_await answered.wait();
+  }
+  if (!result && result.error().code == ErrorCode::not_found && !unsettled_pairs.empty()) {
+    for (const PairIndex index : unsettled_pairs) {
+      on_unsettled_move_(name, index);
+    }
+    co_await sleep_for(loop_, settlement_poll_interval);
+    co_return std::nullopt;
   }
   co_return result;
 }

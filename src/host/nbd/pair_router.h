@@ -19,6 +19,11 @@ class PairRouter {
   // Required before a second pair is added.
   void set_candidate_finder(CandidateFinder finder) { find_candidates_ = std::move(finder); }
 
+  // A search calls `handler` with each pair in which the name's entry is unsettled, and repeats.
+  void set_unsettled_move_handler(Callback<const std::string&, PairIndex> handler) {
+    on_unsettled_move_ = std::move(handler);
+  }
+
   // The index of `pair` is the number of pairs before the call.
   PairServer& add_pair(std::unique_ptr<PairServer> pair);
   // Indexed by PairIndex. No pair is ever removed.
@@ -34,6 +39,12 @@ class PairRouter {
   // answer, and must outlive the task.
   Task<Result<PairReference>> find_pair(std::string name, bool is_passive = false,
                                         std::vector<PairIndex>* awaited_pairs = nullptr);
+  // Whether a request that find_pair() has routed may have failed because its disk has moved. It
+  // has then had no effect, and is repeated if another search finds another pair.
+  bool may_have_moved(const Error& error) const {
+    return pairs_.size() > 1 &&
+           (error.code == ErrorCode::busy || error.code == ErrorCode::not_found);
+  }
   // Returns the disks of every pair, indexed by PairIndex.
   Task<Result<std::vector<DiskList>>> list_disks();
 
@@ -51,6 +62,7 @@ class PairRouter {
 
   EventLoop& loop_;
   CandidateFinder find_candidates_;
+  Callback<const std::string&, PairIndex> on_unsettled_move_;
   std::vector<std::unique_ptr<PairServer>> pairs_;
   ChangeNotifier pair_added_;
 };

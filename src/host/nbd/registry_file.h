@@ -69,6 +69,9 @@ struct SavedToken {
   uint64_t min_start_time = 0;
   std::map<std::string, PairIndex> disk_pairs;  // By the name of each attached disk.
   std::vector<std::string> detached_disk_names;
+  // The destination of each move that may have committed. Both pairs have a record of the
+  // attachment.
+  std::map<std::string, PairIndex> move_destinations;
 };
 
 // A host has one of these, and a RegistrySnapshot for each pair.

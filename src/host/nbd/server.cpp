@@ -37,10 +37,11 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
 Result<PairServer*> Server::add_pair(const NodeContext& context) {
   const auto index = static_cast<PairIndex>(state_.router.list_pairs().size());
   return PairServer::open_pair(context, index, *this, read_region_)
-      .map([this](std::unique_ptr<PairServer>&& pair) {
+      .map([this, index](std::unique_ptr<PairServer>&& pair) {
         pair->get_memory().set_share(state_.limits, state_.limits.host_memory);
-        pair->get_attachments().remove_unknown_records(
-            [this](const AttachmentKey& key) { return state_.attachments.has_attachment(key); });
+        pair->get_attachments().remove_unknown_records([&](const AttachmentKey& key) {
+          return state_.attachments.is_record_expected(key, index);
+        });
         return &state_.router.add_pair(std::move(pair));
       });
 }
@@ -101,6 +102,7 @@ void Server::on_pair_fence_end(PairServer& pair) {
 
 void Server::shut_down(Callback<> done) {
   listener_.reset();
+  state_.attachments.cancel_move_decisions();
   on_shutdown_finished_ = std::move(done);
   const LockHolders holders = list_lock_holders();
   for (const auto& pair : state_.router.list_pairs()) {

@@ -39,6 +39,8 @@ class Server final : private PairObserver {
   const Limits& get_limits() const { return state_.limits; }
 
  private:
+  friend class ClientTransfer;
+
   Server(const NodeContext& context, const Limits& limits);
 
   void on_pair_change(PairServer& pair) override;

@@ -70,7 +70,6 @@ Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSo
       recorder_(recorder),
       limits_(limits),
       features_(features),
-      disk_(disk),
       submission_timer_(loop.create_timer([this] { on_submission_timer(); })),
       modification_timer_(loop.create_timer([this] {
         control_.schedule_progress();
@@ -78,15 +77,20 @@ Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSo
           waiter();
         }
       })) {
+  set_disk(disk);
+  if (features.has_application_commands) {
+    applications_ = std::make_unique<ApplicationSession>(loop, control, socket, lock_tokens,
+                                                         recorder, limits, disk);
+  }
+}
+
+void Transmission::set_disk(DiskHandle* disk) {
+  disk_ = disk;
   if (disk != nullptr) {
     disk->set_admission_handler([this] { control_.schedule_progress(); });
     disk->set_wait_cancellation([this] { return is_stopped_ || !submission_waiters_.empty(); });
     disk->set_submission_barrier(
         [this](bool is_same_disk, Callback<> done) { run_barrier(is_same_disk, std::move(done)); });
-  }
-  if (features.has_application_commands) {
-    applications_ = std::make_unique<ApplicationSession>(loop, control, socket, lock_tokens,
-                                                         recorder, limits, disk);
   }
 }
 
@@ -194,7 +198,7 @@ bool Transmission::start_request(ByteView& input) {
   if (is_stopped_) {
     return false;
   }
-  if (requests_.size() >= limits_.max_requests_per_connection || !submission_waiters_.empty() ||
+  if (requests_.size() >= max_request_count_ || !submission_waiters_.empty() ||
       exclusive_read_ != ExclusiveRead::none || !socket_.can_charge(operation_overhead)) {
     return block_input();
   }

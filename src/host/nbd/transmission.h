@@ -80,6 +80,14 @@ class Transmission {
     return applications_ ? applications_->get_promise_end() : TimePoint{};
   }
 
+  // For a move. While it is paused no further request starts, but the current one continues.
+  void set_paused(bool is_paused) {
+    max_request_count_ = is_paused ? 0 : limits_.max_requests_per_connection;
+  }
+  // Requires is_idle(). `disk` may be null while it is paused.
+  void set_disk(DiskHandle* disk);
+  bool has_application_commands() const { return applications_ != nullptr; }
+
   // No further request starts. The current one may still receive its payload.
   void stop_requests();
   // Also drops, without a reply, the part of the current request that has not started (I7).
@@ -151,7 +159,8 @@ class Transmission {
   TrafficRecorder& recorder_;
   const Limits& limits_;
   const NegotiatedFeatures features_;
-  DiskHandle* disk_;
+  size_t max_request_count_ = limits_.max_requests_per_connection;
+  DiskHandle* disk_ = nullptr;
   std::unique_ptr<ApplicationSession> applications_;  // Null unless the client negotiated it.
 
   std::list<Request> requests_;

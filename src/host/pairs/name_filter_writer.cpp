@@ -15,10 +15,19 @@ constexpr Duration rebuild_spacing = 100ms;
 
 }  // namespace
 
-Task<Status> NameFilterWriter::add_names(const std::vector<std::string>& names) {
+Task<Status> NameFilterWriter::add_names(const std::vector<std::string>& names,
+                                         bool moves_clients) {
   NameAddition addition;
+  if (moves_clients && pair_.get_volume() != nullptr) {
+    addition.mover = pair_.get_volume()->get_identity();
+  }
   std::ranges::transform(names, std::back_inserter(addition.hashes), compute_name_hash);
-  return commit_change({context_.cluster.cluster_id, std::move(addition)});
+  const NameFilterRequest request{context_.cluster.cluster_id, std::move(addition)};
+  Status status = co_await commit_change(request);
+  if (!status && status.error().code == ErrorCode::stale) {
+    status.error().code = ErrorCode::invalid_argument;  // The pair is closed.
+  }
+  co_return status;
 }
 
 Task<Status> NameFilterWriter::reset_filter() {

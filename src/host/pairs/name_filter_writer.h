@@ -14,7 +14,7 @@ class NameFilterWriter {
 
   // These two wait without a limit for the commit, and may be cancelled. They fail if the host has
   // no epoch in the pair. See NameAddition and NameFilterReset for the locks that they require.
-  Task<Status> add_names(const std::vector<std::string>& names);
+  Task<Status> add_names(const std::vector<std::string>& names, bool moves_clients);
   Task<Status> reset_filter();
 
   // The filter may have hashes of names that no longer exist.

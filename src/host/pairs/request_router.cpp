@@ -79,9 +79,11 @@ Task<Result<PairIndex>> RequestRouter::find_pair(std::string name, bool is_passi
   co_return pairs.front();
 }
 
-Task<Result<bool>> RequestRouter::claim_names(PairIndex own_pair, std::vector<std::string> names) {
+Task<Result<bool>> RequestRouter::claim_names(PairIndex own_pair, std::vector<std::string> names,
+                                              std::optional<PairIndex> source, bool moves_clients) {
   Status status = co_await run_with_timeout(
-      change_name_filter(pairs_.get_filter_writer(own_pair).add_names(names)), own_pair,
+      change_name_filter(pairs_.get_filter_writer(own_pair).add_names(names, moves_clients)),
+      own_pair,
       /*ends_at_stop=*/false);
   std::map<PairIndex, std::vector<std::string>> candidates;
   if (status && pairs_.list_pairs().size() > 1) {
@@ -89,6 +91,7 @@ Task<Result<bool>> RequestRouter::claim_names(PairIndex own_pair, std::vector<st
                                        /*ends_at_stop=*/false);
   }
   if (status) {
+    candidates.erase(source.value_or(own_pair));
     std::vector<Task<Status>> checks;
     checks.reserve(candidates.size());
     for (const auto& [pair, matching_names] : candidates) {

@@ -24,8 +24,9 @@ class RequestRouter {
   // pair has one of them. The caller holds their creation locks in `own_pair` until it has inserted
   // them, so of two concurrent creators at least one sees the other (models/names.pml,
   // models/name_filter.pml). If it returns false, the caller must release those locks and try
-  // again.
-  Task<Result<bool>> claim_names(PairIndex own_pair, std::vector<std::string> names);
+  // again. A move passes its `source`, which has the name.
+  Task<Result<bool>> claim_names(PairIndex own_pair, std::vector<std::string> names,
+                                 std::optional<PairIndex> source = {}, bool moves_clients = false);
   // For a caller that holds all creation locks of `pair`, and may insert any name.
   Task<Status> reset_name_filter(PairIndex pair);
 

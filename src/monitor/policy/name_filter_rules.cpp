@@ -23,6 +23,19 @@ void add_hashes(NameFilter& filter, const std::vector<NameHash>& hashes) {
   }
 }
 
+Status add_names(View& view, PairIndex pair, const NameAddition& addition) {
+  if (view.is_closed) {
+    return make_error(ErrorCode::stale,
+                      "pair {0} accepts no new disk name since `fencevol pair remove {0}`", pair);
+  }
+  if (addition.mover && view.find_host(addition.mover->host) != nullptr) {
+    HostEpoch& move_epoch = view.hosts[to_integer(addition.mover->host)].move_epoch;
+    move_epoch = std::max(move_epoch, addition.mover->epoch);
+  }
+  add_hashes(view.name_filter, addition.hashes);
+  return {};
+}
+
 // Returns the additions since the start of `rebuild`, except those that its scan has seen.
 std::vector<NameHash> find_unlisted_hashes(const NameFilter& filter,
                                            const NameFilterRebuild& rebuild) {
@@ -74,7 +87,11 @@ Result<Decision> decide_filter_change(const View& view, PairIndex pair,
   Status status;
   std::visit(
       Overloaded{
-          [&](const NameAddition& addition) { add_hashes(next.name_filter, addition.hashes); },
+          [&](const NameAddition& addition) { status = add_names(next, pair, addition); },
+          [&](const PairClosure& closure) {
+            next.is_closed = closure.is_closed;
+            reset_filter(next.name_filter);
+          },
           [&](const NameFilterReset&) { reset_filter(next.name_filter); },
           [&](const NameFilterRebuild& rebuild) { status = rebuild_filter(next, pair, rebuild); }},
       request.change);

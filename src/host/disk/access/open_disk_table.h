@@ -53,6 +53,8 @@ class OpenDiskTable {
     // Requires the open lock. Unless another host has the disk open, it takes locks that delay the
     // opens of all other hosts, and returns true.
     Task<bool> exclude_other_hosts(std::array<AdvisoryLockGuard, 2>& guards);
+    // The number of shares of the disk on this host, including this one.
+    size_t get_client_count() const { return disk_->clients.size(); }
     OpenChain& get_chain() const { return *disk_->chain; }
     // Makes later opens wait for this host. The lock master has the request before any later one.
     void request_writable_lock();

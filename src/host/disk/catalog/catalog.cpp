@@ -39,6 +39,10 @@ Task<Status> append_page(uint32_t bucket, const CatalogPage& page,
 
 }  // namespace
 
+tl::unexpected<Error> make_moved_disk_error(std::string_view name) {
+  return make_error(ErrorCode::busy, "disk '{}' is moving to another pair; try again", name);
+}
+
 uint32_t Catalog::get_bucket(std::string_view name) {
   if (name.starts_with('/')) {
     name = name.substr(0, name.find('@'));
@@ -70,6 +74,14 @@ Task<Result<Catalog::Location>> Catalog::locate_entry(std::string name,
 }
 
 Task<Result<CatalogEntry>> Catalog::find_entry(std::string name) {
+  Result<CatalogEntry> entry = co_await find_name_owner(std::move(name));
+  if (entry && entry->is_unsettled()) {
+    co_return make_moved_disk_error(entry->name);
+  }
+  co_return entry;
+}
+
+Task<Result<CatalogEntry>> Catalog::find_name_owner(std::string name) {
   if (name.starts_with('/')) {
     co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
   }

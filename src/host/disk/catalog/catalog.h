@@ -19,6 +19,9 @@ constexpr AdvisoryResource get_layer_resource(uint64_t layer_id) {
   return {AdvisoryNamespace::disk_maintenance, layer_id | uint64_t{1} << 62};
 }
 
+// For a request that has met an unsettled entry, or whose disk has left the pair meanwhile.
+tl::unexpected<Error> make_moved_disk_error(std::string_view name);
+
 class Catalog {
  public:
   // Called while `page` is pinned.
@@ -34,8 +37,11 @@ class Catalog {
   // The snapshots of a disk share one bucket.
   static uint32_t get_bucket(std::string_view name);
 
-  // Returns the disk that owns `name`, or ErrorCode::not_found.
+  // Returns the disk that owns `name`, or ErrorCode::not_found. Fails with ErrorCode::busy if its
+  // entry is unsettled.
   Task<Result<CatalogEntry>> find_entry(std::string name);
+  // The same, but it returns an unsettled entry.
+  Task<Result<CatalogEntry>> find_name_owner(std::string name);
   // Returns the current state of `entry`, deleted or not, or ErrorCode::not_found.
   Task<Result<CatalogEntry>> reload_entry(CatalogEntry entry);
   // Returns the disk `name`, or else the complete snapshot that it names as DISK@SNAPSHOT.
@@ -64,7 +70,7 @@ class Catalog {
   // The same for an entry whose header exists.
   Task<Status> restore_entry(CatalogEntry entry);
   // These two require the owner's maintenance lock, and complete at commit. The entry's encoded
-  // size stays the same.
+  // size does not grow.
   Task<Status> update_entry(CatalogEntry entry);
   Task<Status> remove_entry(CatalogEntry entry);
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/codec.h"
+#include "host/disk/move/move_record.h"
 
 namespace fencevol {
 
@@ -26,15 +27,19 @@ struct LayerRecord {
 };
 
 struct CatalogEntry {
-  // The stored byte after `cleanup_limit`. `layer` follows it if it has `layered_flag`.
+  // The stored byte after `cleanup_limit`. `layer` and `move` follow it if it has their flags.
   static constexpr uint8_t deleted_flag = 1;
   static constexpr uint8_t layered_flag = 2;
+  static constexpr uint8_t move_flag = 4;
 
   bool operator==(const CatalogEntry&) const = default;
   // The layers of deleted entries are left to LayerCollector.
   bool needs_cleanup() const { return cleanup_limit != 0 || (is_deleted && !layer); }
   bool is_disk() const { return !is_deleted && get_owner_id() == id; }
   bool is_snapshot() const { return !is_deleted && get_owner_id() != id; }
+  MoveState get_move_state() const { return move ? move->state : MoveState::none; }
+  // The entry keeps its name taken, but nothing opens or changes it until its move is settled.
+  bool is_unsettled() const { return !is_deleted && get_move_state() >= MoveState::incoming; }
   uint64_t get_head_id() const { return layer ? layer->head_id : id; }
   uint64_t get_parent_id() const { return layer ? layer->parent_id : 0; }
   uint64_t get_owner_id() const { return layer ? layer->owner_id : id; }
@@ -55,9 +60,10 @@ struct CatalogEntry {
   uint64_t cleanup_limit = 0;
   bool is_deleted = false;  // The entry no longer owns its name, and `size` is zero.
   std::optional<LayerRecord> layer;
+  std::optional<MoveRecord> move;
 };
 
-// An entry without `layer` has the encoding of release 0.1.0.
+// An entry without `layer` and `move` has the encoding of release 0.1.0.
 namespace codec_detail {
 
 template <class Sink>
@@ -65,9 +71,13 @@ void write_entry(Sink& sink, const CatalogEntry& entry) {
   write_value(sink, entry.name);
   write_value(sink, std::array{entry.id, entry.size, entry.cleanup_limit});
   write_value(sink, static_cast<uint8_t>((entry.is_deleted ? CatalogEntry::deleted_flag : 0) |
-                                         (entry.layer ? CatalogEntry::layered_flag : 0)));
+                                         (entry.layer ? CatalogEntry::layered_flag : 0) |
+                                         (entry.move ? CatalogEntry::move_flag : 0)));
   if (entry.layer) {
     write_value(sink, *entry.layer);
+  }
+  if (entry.move) {
+    write_value(sink, *entry.move);
   }
 }
 
@@ -88,10 +98,14 @@ inline void Decoder::read_value(CatalogEntry& value) {
   value = {read_new<std::string>(), read_new<uint64_t>(), read_new<uint64_t>(),
            read_new<uint64_t>()};
   const auto flags = read_new<uint8_t>();
-  failed_ = failed_ || flags > (CatalogEntry::deleted_flag | CatalogEntry::layered_flag);
+  failed_ = failed_ || flags > (CatalogEntry::deleted_flag | CatalogEntry::layered_flag |
+                                CatalogEntry::move_flag);
   value.is_deleted = (flags & CatalogEntry::deleted_flag) != 0;
   if ((flags & CatalogEntry::layered_flag) != 0) {
     value.layer = read_new<LayerRecord>();
+  }
+  if ((flags & CatalogEntry::move_flag) != 0) {
+    value.move = read_new<MoveRecord>();
   }
 }
 

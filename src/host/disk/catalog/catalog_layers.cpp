@@ -26,7 +26,7 @@ Task<Result<CatalogEntry>> Catalog::find_export(std::string name) {
   if (!parts) {
     co_return entry;
   }
-  entry = co_await find_entry(parts->disk);
+  entry = co_await find_name_owner(parts->disk);  // An unsettled disk has no snapshot.
   if (entry) {
     entry = co_await find_snapshot(*entry, parts->snapshot);
   }

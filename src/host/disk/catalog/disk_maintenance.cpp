@@ -43,6 +43,12 @@ AdvisoryLock make_creation_lock(const std::vector<std::string>& names) {
           .mode = LockMode::exclusive};
 }
 
+bool has_left_pair(const CatalogEntry& listed, const Result<CatalogEntry>& reloaded) {
+  const bool is_gone =
+      reloaded ? reloaded->is_deleted : reloaded.error().code == ErrorCode::not_found;
+  return is_gone ? listed.move && !listed.is_deleted : reloaded && reloaded->is_unsettled();
+}
+
 Task<Status> confirm_change(Cancellation cancellation) {
   Status status = cancellation.check_caller();
   if (status && cancellation.probe_caller) {
@@ -129,6 +135,10 @@ Task<Status> DiskMaintenance::check_name_is_free(std::string name) {
   if (entry) {
     co_return make_error(ErrorCode::already_exists, "{} '{}' already exists",
                          entry->is_snapshot() ? "snapshot" : "disk", name);
+  }
+  if (entry.error().code == ErrorCode::busy) {
+    co_return make_error(ErrorCode::already_exists, "disk '{}' already exists, and is moving",
+                         name);
   }
   co_return entry.error().code == ErrorCode::not_found ? Status{} : forward_error(entry);
 }
@@ -314,6 +324,9 @@ Task<Status> DiskMaintenance::finish_interrupted_cleanups() {
   }
   Status result;
   for (const CatalogEntry& listed : *entries) {
+    if (listed.is_unsettled()) {
+      unsettled_names_.insert(listed.name);
+    }
     if (!listed.needs_cleanup()) {
       continue;
     }
@@ -353,6 +366,9 @@ Task<Result<CatalogEntry>> DiskMaintenance::lock_entry(AdvisoryLockGuard& lock,
                                                        CatalogEntry listed) {
   co_await acquire_lock(lock, listed.id, true);
   Result<CatalogEntry> entry = co_await catalog_.reload_entry(listed);
+  if (has_left_pair(listed, entry)) {
+    co_return make_moved_disk_error(listed.name);
+  }
   if (entry && entry->needs_cleanup()) {
     increment_counter<"disk.interrupted_cleanup_finished">();
     if (const Status status = co_await finish_cleanup(*entry); !status) {
@@ -475,6 +491,20 @@ Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, b
     co_return status;
   }
   open_lock.release();
+  co_return co_await finish_cleanup(entry);
+}
+
+Task<Status> DiskMaintenance::delete_unsettled_entry(CatalogEntry entry) {
+  entry.move.reset();
+  if (entry.layer) {
+    entry.delete_layered_name();
+    co_return co_await catalog_.update_entry(entry);
+  }
+  entry.cleanup_limit = std::exchange(entry.size, 0);
+  entry.is_deleted = true;
+  if (Status status = co_await catalog_.update_entry(entry); !status) {
+    co_return status;
+  }
   co_return co_await finish_cleanup(entry);
 }
 

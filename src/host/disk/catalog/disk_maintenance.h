@@ -17,6 +17,9 @@ Task<Status> confirm_change(Cancellation cancellation);
 // Covers the catalog buckets of `names`, so creations in different buckets run concurrently.
 AdvisoryLock make_creation_lock(const std::vector<std::string>& names);
 
+// Whether a move may have taken the disk between the read of `listed` and its reload.
+bool has_left_pair(const CatalogEntry& listed, const Result<CatalogEntry>& reloaded);
+
 class DiskMaintenance {
  public:
   DiskMaintenance(const LayerContext& context, ClientSummaryStore& summaries,
@@ -47,16 +50,20 @@ class DiskMaintenance {
   // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
   Task<Status> finish_interrupted_cleanups();
   Status validate_size(uint64_t size) const;
+  // Returns the names of the unsettled entries that it has found since the previous call.
+  std::set<std::string> take_unsettled_names() { return std::exchange(unsettled_names_, {}); }
   // Takes the disk's maintenance lock, and returns its entry with no cleanup pending.
   Task<Result<CatalogEntry>> lock_disk(AdvisoryLockGuard& lock, std::string name);
   Task<Result<CatalogEntry>> lock_entry(AdvisoryLockGuard& lock, CatalogEntry listed);
 
-  // These two, and the private ones that take an entry, require the disk's maintenance lock.
+  // These, and the private ones that take an entry, require the disk's maintenance lock.
   // Takes the open lock of a disk or a snapshot exclusively, or fails with ErrorCode::busy if that
   // is open or reserved.
   Task<Status> exclude_clients(AdvisoryLockGuard& open_lock, uint64_t id, std::string name);
   // Zeroes the rest of the disk's last extent, before that becomes readable or immutable.
   Task<Status> discard_tail(CatalogEntry entry);
+  // Requires that no handle of it is open. The caller collects the layers of a layered entry.
+  Task<Status> delete_unsettled_entry(CatalogEntry entry);
 
  private:
   // Adds the id of a layered disk to `owner_ids`, whose layers the caller then collects.
@@ -81,6 +88,7 @@ class DiskMaintenance {
   const Cancellation& cleanup_cancellation_;
   ClientSummaryStore& summaries_;
   LayerCollector& collector_;
+  std::set<std::string> unsettled_names_;
 };
 
 }  // namespace fencevol

@@ -1,6 +1,7 @@
 #include "host/disk/layers/open_chain.h"
 
 #include "base/counters.h"
+#include "host/disk/move/change_tracker.h"
 
 namespace fencevol {
 namespace {
@@ -29,6 +30,7 @@ void OpenChain::set_initial_chain(LayerChain chain) {
 void OpenChain::install_chain(LayerChain chain) {
   const uint64_t head_id = chain.layer_ids.front();
   is_plain_ = !chain.is_read_only && chain.layer_ids.size() == 1 && head_id == disk_.disk_id;
+  is_direct_ = is_plain_ && !change_tracker_;
   std::shared_ptr<DiskWriteState> head;
   if (is_plain_) {
     head = {std::shared_ptr<void>(), &disk_};
@@ -56,8 +58,13 @@ Task<> OpenChain::drain_modifications() {
   co_await await_callback([this](auto done) { io_.flush(disk_, std::move(done)); });
 }
 
+void OpenChain::set_change_tracker(std::shared_ptr<ChangeTracker> tracker) {
+  change_tracker_ = std::move(tracker);
+  is_direct_ = is_plain_ && !change_tracker_;
+}
+
 PinnedExtent OpenChain::try_pin_head(uint64_t offset, size_t length) {
-  if (!has_only_whole_blocks(offset, length) || get_chain().is_read_only) {
+  if (change_tracker_ || !has_only_whole_blocks(offset, length) || get_chain().is_read_only) {
     return {};
   }
   PinnedExtent extent = map_.try_pin_mapped_extent(*current_->head, offset / extent_size);
@@ -88,8 +95,8 @@ Task<Result<std::vector<AllocationRun>>> OpenChain::get_allocation(uint64_t offs
 Task<Status> OpenChain::write(const DiskInfo& info, uint64_t offset, ByteView data) {
   Task<Status> task =
       is_plain_ ? io_.write(disk_, info, offset, data) : current_->writer.write(info, offset, data);
-  co_return co_await run_modification(current_, !has_only_whole_blocks(offset, data.size()),
-                                      std::move(task));
+  co_return co_await run_modification(current_, {offset, data.size()},
+                                      !has_only_whole_blocks(offset, data.size()), std::move(task));
 }
 
 Task<Status> OpenChain::zero(const DiskInfo& info, uint64_t offset, uint64_t length,
@@ -97,31 +104,38 @@ Task<Status> OpenChain::zero(const DiskInfo& info, uint64_t offset, uint64_t len
   Task<Status> task = is_plain_
                           ? io_.zero(disk_, info, offset, length, deallocate, cancellation)
                           : current_->writer.zero(info, offset, length, deallocate, cancellation);
-  co_return co_await run_modification(current_, true, std::move(task));
+  co_return co_await run_modification(current_, {offset, length}, true, std::move(task));
 }
 
 Task<Result<uint64_t>> OpenChain::execute_atomic(uint64_t offset, AtomicOperation operation) {
   Task<Result<uint64_t>> task = is_plain_
                                     ? io_.execute_atomic(disk_, offset, std::move(operation))
                                     : current_->writer.execute_atomic(offset, std::move(operation));
-  co_return co_await run_modification(current_, true, std::move(task));
+  co_return co_await run_modification(current_, {offset, 1}, true, std::move(task));
 }
 
 // P6: a copy of an inherited block would hide a write that reaches the old head later.
 template <class Value>
-Task<Result<Value>> OpenChain::run_modification(StatePointer state, bool reads_ancestors,
-                                                Task<Result<Value>> task) {
+Task<Result<Value>> OpenChain::run_modification(StatePointer state, DiskRange range,
+                                                bool reads_ancestors, Task<Result<Value>> task) {
   if (state->chain.is_read_only) {
     co_return make_error(ErrorCode::unauthenticated, "a snapshot is read-only");
   }
   // A cancellation destroys this variable before the parameter `state`, which the task uses.
   Task<Result<Value>> modification = std::move(task);
   const uint64_t generation = modifications_.start_modification();
+  const std::shared_ptr<ChangeTracker> tracker = change_tracker_;
+  if (tracker) {
+    co_await tracker->wait_for_admission(range.length);
+  }
   if (reads_ancestors && !state->are_ancestors_frozen) {
     increment_counter<"layers.waited_for_old_head">();
     co_await state->ancestors_frozen.wait();
   }
   Result<Value> result = co_await modification;
+  if (tracker) {
+    tracker->record_change(range);
+  }
   publish_mapping(*state->head);
   modifications_.finish_modification(generation);
   co_return result;

@@ -9,6 +9,8 @@
 
 namespace fencevol {
 
+class ChangeTracker;
+
 class OpenChain {
  public:
   // A flush of `disk` commits the finished writes to every layer.
@@ -24,6 +26,8 @@ class OpenChain {
   void switch_chain(LayerChain chain);
   // Completes when the modifications that have started have ended, and are committed.
   Task<> drain_modifications();
+  // The modifications that start from now on go through `tracker`, which may be null.
+  void set_change_tracker(std::shared_ptr<ChangeTracker> tracker);
 
   // These two take a range within one extent, and return an empty pin unless one call of the
   // volume, without a wait for the map, carries out the request. A write always has an address.
@@ -35,14 +39,14 @@ class OpenChain {
         offset / extent_size, BlockMask::make_covering(offset % extent_size, length));
   }
   PinnedExtent try_pin_for_write(uint64_t offset, size_t length) {
-    if (is_plain_) [[likely]] {
+    if (is_direct_) [[likely]] {
       return map_.try_pin_mapped_extent(disk_, offset / extent_size);
     }
     return try_pin_head(offset, length);
   }
-  // As ExtentMap::find_address(). Returns nothing for a disk with layers.
+  // As ExtentMap::find_address(). Returns nothing for a disk with layers or a tracker.
   std::optional<ExtentAddress> find_address(uint64_t offset) const {
-    return is_plain_ ? map_.find_address(disk_.disk_id, offset / extent_size) : std::nullopt;
+    return is_direct_ ? map_.find_address(disk_.disk_id, offset / extent_size) : std::nullopt;
   }
   // A write after try_pin_for_write() is counted here.
   ModificationTracker& get_modifications() { return modifications_; }
@@ -74,7 +78,7 @@ class OpenChain {
   PinnedExtent try_pin_head(uint64_t offset, size_t length);
   // `task` belongs to `state`. `reads_ancestors` is false only for a write of whole blocks.
   template <class Value>
-  Task<Result<Value>> run_modification(StatePointer state, bool reads_ancestors,
+  Task<Result<Value>> run_modification(StatePointer state, DiskRange range, bool reads_ancestors,
                                        Task<Result<Value>> task);
   void publish_mapping(const DiskWriteState& head) {
     disk_.mapping_position = std::max(disk_.mapping_position, head.mapping_position);
@@ -83,8 +87,10 @@ class OpenChain {
   DiskIo& io_;
   ExtentMap& map_;
   DiskWriteState& disk_;
-  bool is_plain_ = false;  // The chain is writable, and has only the disk's own layer.
+  bool is_plain_ = false;   // The chain is writable, and has only the disk's own layer.
+  bool is_direct_ = false;  // It is plain, and has no `change_tracker_`.
   StatePointer current_;
+  std::shared_ptr<ChangeTracker> change_tracker_;
   // Unlike the tracker of OpenDiskTable, it omits the requests that await the permission to write.
   ModificationTracker modifications_;
 };

@@ -1,0 +1,112 @@
+// One pair's part of a disk's move, or of its settlement. It holds the locks in that pair, and ends
+// with the epoch. MoveTable runs its tasks, and MoveService orders those of the two sides.
+#pragma once
+
+#include "host/disk/attachment/attachment_claims.h"
+#include "host/disk/catalog/disk_maintenance.h"
+
+namespace fencevol {
+
+class ChangeTracker;
+
+struct MoveContext {
+  const LayerContext& layers;
+  DiskMaintenance& maintenance;
+  LayerCollector& collector;
+  ForeignData& foreign_data;
+  ClientSummaryStore& summaries;
+  AttachmentClaims& claims;
+};
+
+// The mover holds it, so that an open on another host can ask for an abort. No disk has this id.
+constexpr AdvisoryResource get_move_resource(uint64_t disk_id) {
+  return {AdvisoryNamespace::disk_maintenance, disk_id | uint64_t{1} << 61};
+}
+
+// A range within one extent, or a hole of any length.
+struct MoveChunk {
+  DiskRange range;
+  bool is_hole = false;
+};
+
+class MoveSide {
+ public:
+  MoveSide(const MoveContext& context, Condition& exclusion_ended)
+      : context_(context),
+        volume_(context.layers.store.get_volume()),
+        catalog_(context.layers.catalog),
+        exclusion_ended_(exclusion_ended) {}
+
+  // Its id is zero while the side has none.
+  const CatalogEntry& get_entry() const { return entry_; }
+  const Volume& get_volume() const { return volume_; }
+  bool is_excluding_clients(uint64_t disk_id) const { return reference_ && entry_.id == disk_id; }
+  void request_abort() { is_abort_requested_ = true; }
+  bool is_abort_requested() const { return is_abort_requested_; }
+
+  // For the source.
+  // Marks the disk as `leaving` with `record`, excludes new clients, and starts to track changes.
+  Task<Status> open_source(std::string name, MoveRecord record);
+  // The other members for the source require that it has succeeded.
+  ChangeTracker& get_tracker() const { return *tracker_; }
+  // The handles of the disk on this host, including those of the attachments themselves.
+  size_t count_handles() const { return reference_->get_client_count() - 1; }
+  DiskPolicy get_policy() const { return policy_; }
+  Task<Result<std::vector<MoveChunk>>> list_chunks(std::vector<DiskRange> ranges);
+  Task<Result<Bytes>> read_range(DiskRange range);
+  // The result stays current only while the clients are paused.
+  Task<Result<DiskHeader>> read_header();
+  Task<Status> commit_move();
+
+  // For the destination. `cancellation` confirms the name, as for a creation.
+  Task<Status> create_destination(CatalogEntry source, Cancellation cancellation);
+  // Zero blocks become holes. With `is_first_pass`, the range is known to be a hole.
+  Task<Status> write_range(uint64_t offset, Bytes data, bool is_first_pass);
+  Task<Status> discard_range(DiskRange range);
+  Task<Status> flush_writes();
+  // `header` is in the terms of this pair. `tokens` and the plain clients may then reopen the disk.
+  Task<Status> write_header(DiskHeader header, std::vector<ClientToken> tokens);
+  bool is_moved_client(std::optional<uint64_t> reopened_id, std::optional<ClientToken> token) const;
+
+  // For a settlement. Returns the committed entry of `name`, whose id is zero if there is none.
+  Task<Result<CatalogEntry>> read_entry(std::string name);
+  // Tries to take the maintenance lock of `disk_id`, after a probe that gets a silent holder
+  // fenced. Then sets get_entry(), if the entry of `name` is unsettled and belongs to the move
+  // `move_id`.
+  Task<Result<bool>> try_lock_entry(uint64_t disk_id, std::string name, uint64_t move_id);
+
+  // These two require get_entry(). The first makes it an ordinary disk.
+  Task<Status> activate_entry();
+  Task<Status> delete_entry();
+  // Admits new clients again.
+  Task<Status> close_disk();
+  Task<Status> release_locks();
+
+ private:
+  Task<Status> check_no_snapshots();
+  Task<Status> open_disk();
+  DiskInfo get_info() const { return {entry_.id, entry_.name, entry_.size}; }
+
+  const MoveContext context_;
+  Volume& volume_;
+  Catalog& catalog_;
+  Condition& exclusion_ended_;
+  CatalogEntry entry_;
+  DiskPolicy policy_{};
+  bool has_stale_plain_client_ = false;
+  bool is_abort_requested_ = false;
+  std::optional<std::vector<ClientToken>> moved_tokens_;
+  std::set<uint64_t> deleted_owner_ids_;
+  AdvisoryLockGuard maintenance_lock_;
+  AdvisoryLockGuard move_lock_;
+  std::unique_ptr<OpenDiskTable::Reference> reference_;
+  std::array<AdvisoryLockGuard, 2> exclusion_locks_;
+  std::shared_ptr<ChangeTracker> tracker_;
+};
+
+// Returns `header` of the pair of `source` in the terms of the pair of `destination`. An owner
+// stays attached only if it is among `tokens`.
+DiskHeader translate_header(DiskHeader header, const Volume& source, const Volume& destination,
+                            const std::vector<ClientToken>& tokens);
+
+}  // namespace fencevol

@@ -1,0 +1,176 @@
+#include "host/nbd/client_transfer.h"
+
+namespace fencevol::nbd {
+
+std::vector<ClientConnection*> ClientTransfer::list_connections() const {
+  std::vector<ClientConnection*> connections;
+  for (const auto& [id, connection] : server_.connections_) {
+    const DiskHandle* handle = connection->get_session().get_handle();
+    if (&connection->get_pair() == source_.get() && handle != nullptr &&
+        handle->get_info().id == disk_.id) {
+      connections.push_back(connection.get());
+    }
+  }
+  return connections;
+}
+
+Status ClientTransfer::check_clients(size_t handle_count, DiskPolicy policy) const {
+  const auto refuse = [this](std::string_view obstacle) {
+    return make_error(ErrorCode::busy, "disk '{}' cannot move while {}", disk_.name, obstacle);
+  };
+  if (handle_count != 0 && policy == DiskPolicy::shared) {
+    return refuse("it is shared and open");
+  }
+  const std::vector<AttachmentKey> keys =
+      source_->get_attachments().list_open_attachments(disk_.id);
+  for (const AttachmentKey& key : keys) {
+    if (source_->get_attachments().get_status(key).state == AttachmentState::successor) {
+      return refuse("its VM's migration has had no handover");
+    }
+  }
+  const std::vector<ClientConnection*> connections = list_connections();
+  const LockHolders holders = server_.list_lock_holders();
+  for (const ClientConnection* connection : connections) {
+    if (const std::string_view obstacle = connection->find_move_obstacle(holders);
+        !obstacle.empty()) {
+      return refuse(obstacle);
+    }
+    if (!keys.empty() && !connection->get_session().has_attachment()) {
+      return refuse("it has both an attachment and a client without a token");
+    }
+  }
+  if (handle_count != keys.size() + connections.size()) {
+    return refuse(
+        "a command or an unfinished open uses it, or its host keeps it open for a disconnected "
+        "client (see `fencevol disk release`)");
+  }
+  return {};
+}
+
+bool ClientTransfer::try_pause_clients() {
+  AttachmentTable& attachments = source_->get_attachments();
+  for (const AttachmentKey& key : attachments.list_open_attachments(disk_.id)) {
+    if (!attachments.is_movable(key) || destination_->get_attachments().has_record(key) ||
+        !server_.state_.attachments.try_lock_token(key.token)) {
+      resume_clients();
+      return false;
+    }
+    attachments.set_moving(keys_.emplace_back(key), true);
+  }
+  connections_ = list_connections();
+  for (ClientConnection* connection : connections_) {
+    connection->set_paused(true);
+  }
+  return true;
+}
+
+bool ClientTransfer::is_drained() const {
+  return std::ranges::all_of(connections_, &ClientConnection::is_drained);
+}
+
+std::vector<ClientToken> ClientTransfer::list_tokens() const {
+  std::vector<ClientToken> tokens;
+  std::ranges::transform(keys_, std::back_inserter(tokens), &AttachmentKey::token);
+  return tokens;
+}
+
+// A crash between the two saves leaves a record that the next process does not expect, and removes.
+void ClientTransfer::prepare_records(uint64_t disk_id) {
+  for (const AttachmentKey& key : keys_) {
+    SavedAttachment record = source_->get_attachments().make_suspended_record(key);
+    record.position.disk_id = disk_id;
+    record.position.was_fenced = true;  // It has no claim and no reservation there.
+    destination_->get_attachments().insert_attachment(key, std::move(record));
+    destination_->save_files();
+    server_.state_.attachments.begin_move(key, destination_->get_index());
+  }
+}
+
+void ClientTransfer::transfer_records(uint64_t disk_id, std::optional<OpenHistory> history) {
+  for (const ClientConnection* connection : connections_) {
+    if (const DiskSession& session = connection->get_session(); !session.has_attachment()) {
+      destination_->get_registry().add_moved_client(
+          session.get_client(), {disk_id, disk_.name},
+          *source_->get_registry().find_writer_state(session.get_client(), disk_.id), history);
+    }
+  }
+  destination_->save_files();
+  for (const AttachmentKey& key : keys_) {
+    server_.state_.attachments.finish_move(key, /*has_moved=*/true);
+    source_->get_attachments().remove_moved_attachment(key);
+  }
+}
+
+void ClientTransfer::start_reopen() {
+  for (const AttachmentKey& key : keys_) {
+    destination_->get_attachments().set_moving(key, false);
+  }
+  for (ClientConnection* connection : connections_) {
+    connection->start_reopen(destination_);
+  }
+}
+
+void ClientTransfer::resume_clients() {
+  for (const AttachmentKey& key : std::exchange(keys_, {})) {
+    source_->get_attachments().set_moving(key, false);
+    destination_->get_attachments().set_moving(key, false);
+    server_.state_.attachments.unlock_token(key.token);
+    server_.state_.attachments.decide_move(key);
+  }
+  for (ClientConnection* connection : std::exchange(connections_, {})) {
+    connection->set_paused(false);
+  }
+}
+
+std::string_view ClientConnection::find_move_obstacle(const LockHolders& holders) const {
+  if (!transmission_ || state_ != State::serving) {
+    return "a connection to it is opening or closing";
+  }
+  if (transmission_->has_application_commands()) {
+    return "a client of the application library or of `fencevol lock` has it open";
+  }
+  if (lock_token_ || is_under_lock(holders)) {
+    return "its client runs under an application lock";
+  }
+  return session_->get_handle()->check_staleness() ? "" : "a stale client is connected to it";
+}
+
+void ClientConnection::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  transmission_->set_paused(is_paused);
+  schedule_progress();
+}
+
+void ClientConnection::start_reopen(PairReference pair) {
+  if (session_->get_handle() != nullptr) {  // Otherwise the source's epoch has ended.
+    close_task_.spawn(reopen_disk(std::move(pair)));
+  }
+}
+
+Task<> ClientConnection::reopen_disk(PairReference pair) {
+  const std::string name = session_->get_handle()->get_info().name;
+  const AttachmentKey key = session_->get_attachment_key();
+  const bool has_attachment = session_->has_attachment();
+  transmission_->set_disk(nullptr);
+  co_await session_->close_disk(CloseReason::disconnect);
+  transmission_->record_commit(transmission_->get_acknowledged_count());
+  commit_task_.cancel_all();
+  bind_pair(pair);
+  Status status = make_error(ErrorCode::unavailable, "its host is stopping, or was fenced");
+  if (DiskManager* disks = pair->get_disks(); disks != nullptr && state_ == State::serving) {
+    Task<Status> open = has_attachment
+                            ? session_->open_attachment(pair->get_attachments(), key, std::nullopt)
+                            : session_->open_disk(*disks, name);
+    status = co_await open;
+  }
+  if (status) {
+    transmission_->set_disk(session_->get_handle());
+  } else if (state_ == State::serving) {
+    log_client_error(
+        add_error_context(fmt::format("cannot follow disk '{}' to its new pair", name), status)
+            .error());
+    abort_connection();
+  }
+}
+
+}  // namespace fencevol::nbd

@@ -1,0 +1,63 @@
+// One move of a disk: the passes of its copy, and the switch of its clients.
+#pragma once
+
+#include "host/nbd/client_transfer.h"
+#include "host/pairs/pair_table.h"
+#include "host/pairs/side_handle.h"
+
+namespace fencevol {
+
+class DiskMove {
+ public:
+  // Runs a task, and cancels it if the host stops, a pair has an outage, or the caller has gone.
+  using Supervisor = Function<Task<Status>(Task<Status>)>;
+
+  DiskMove(PairTable& pairs, SideHandle& source, SideHandle& destination, MoveProgress& progress,
+           Supervisor supervise)
+      : pairs_(pairs),
+        loop_(pairs.get_context().loop),
+        source_(source),
+        destination_(destination),
+        progress_(progress),
+        supervise_(std::move(supervise)),
+        pause_timer_(loop_.create_timer([this] { resume_clients(); })) {}
+
+  // Do not cancel it. After an error, either entry may be unsettled.
+  Task<Status> run_move(std::string name, Cancellation cancellation);
+
+ private:
+  Task<Status> prepare_sides(std::string name, Cancellation cancellation);
+  Task<Status> create_destination(Cancellation cancellation);
+  // Succeeds while the clients are paused, and the destination has committed an exact copy.
+  Task<Status> copy_until_paused(Cancellation cancellation);
+  Task<Status> copy_until_converged();
+  // Returns false if the pause has timed out, or could not start.
+  Task<Result<bool>> try_copy_remainder(Duration timeout);
+  Task<Status> copy_changes();
+  Task<Status> copy_ranges(std::vector<DiskRange> ranges, bool is_first_pass);
+  Task<Status> copy_chunk(MoveChunk chunk, bool is_first_pass);
+  Task<Status> copy_header();
+  Task<Status> switch_pair();
+  Task<Status> commit_client_records();
+  Task<> wait_for_drain();
+  void resume_clients();
+  // Fails if the move must abort. After a success both sides exist, until the caller suspends.
+  Status check_sides() const;
+  Status check_clients() const;
+
+  PairTable& pairs_;
+  EventLoop& loop_;
+  SideHandle& source_;
+  SideHandle& destination_;
+  MoveProgress& progress_;
+  Supervisor supervise_;
+  CatalogEntry entry_;  // In the source.
+  uint64_t destination_id_ = 0;
+  OpenHistory history_;  // As of the copied header.
+  std::optional<nbd::ClientTransfer> clients_;
+  std::optional<TimePoint> pause_start_;  // Set while the clients are paused.
+  bool has_clients_ = false;
+  const std::unique_ptr<Timer> pause_timer_;
+};
+
+}  // namespace fencevol

@@ -1,0 +1,268 @@
+// A disk moves from pair to pair while a VM writes and verifies it, with and without random faults.
+// FENCEVOL_MOVE_SEED_COUNT sets the number of seeds.
+#include <fmt/ranges.h>
+
+#include "host/host_admin.h"
+#include "runtime/loop/concurrency.h"
+#include "simulation/client_call.h"
+#include "simulation/faults.h"
+#include "simulation/simulator/environment.h"
+#include "simulation/tests/pair_scenario.h"
+
+namespace fencevol {
+namespace {
+
+using Fault = Task<> (*)(FaultContext&);
+
+constexpr size_t queue_depth = 4;
+constexpr size_t slot_count = 32;
+constexpr uint32_t slot_size = 48 * kibibyte;  // Some slots cross an extent's end.
+constexpr uint64_t slot_spacing = 250 * kibibyte;
+const std::string disk_name = "vm";
+
+// Each 8 bytes of a slot have the value of its last write. A trim writes zero.
+struct Slot {
+  std::set<uint64_t> current_values{0};  // For the running VM. Several after an unanswered write.
+  std::set<uint64_t> saved_values{0};    // For the next VM.
+};
+
+class MoveScenario : public testing::WithParamInterface<uint64_t>, public PairScenario {
+ protected:
+  MoveScenario() : PairScenario(GetParam()) {}
+
+  ~MoveScenario() override {
+    tasks.cancel_all();
+    for (ClusterNode& node : cluster.get_all_nodes()) {
+      node.machine.destroy_process_objects();
+    }
+  }
+
+  void SetUp() override {
+    PairScenario::SetUp();
+    const CreateDisksRequest creation{
+        {disk_name}, slot_count * slot_spacing, DiskPolicy::single_writer};
+    ASSERT_TRUE(simulator.run_task(send_request(0, creation)));
+    tasks.spawn(run_vms());
+    tasks.spawn(run_moves());
+  }
+
+  template <class Request>
+  Task<Result<typename Request::Response>> send_request(size_t host, Request request,
+                                                        std::optional<PairIndex> pair = {}) {
+    return call_host(cluster.get_controller_loop(), cluster.get_config().hosts[host].address,
+                     std::move(request), 15s, pair);
+  }
+
+  Task<NbdReply> call_client(Callback<NbdClient&, Callback<NbdReply>> start) {
+    return run_in_client_process(cluster, *process, *client, std::move(start));
+  }
+
+  // The last fault can take minutes, which would be slow to simulate at the full rate.
+  Duration get_max_interval() const { return cluster.get_time() < 20s ? 20ms : 1s; }
+
+  Task<bool> start_vm() {
+    workload.vm_host = random.draw_index(host_count);
+    SimulatedMachine& machine = cluster.get_node(Role::host, *workload.vm_host).machine;
+    if (!machine.has_power()) {
+      co_return false;
+    }
+    process = &machine.start_process("vm");
+    client = &process->create_object<NbdClient>(process->get_main_loop(), [] {});
+    socket_path = cluster.get_config().hosts[*workload.vm_host].nbd_socket;
+    export_name = disk_name;
+    for (Slot& slot : slots) {
+      slot.current_values = slot.saved_values;
+    }
+    if (!has_token) {
+      co_return true;
+    }
+    const Bytes request = encode(AttachmentRequest{AttachRequest{{disk_name}, AttachMode::force}});
+    const auto attach = [this, request](NbdClient& nbd, auto done) {
+      nbd.send_attachment_request(socket_path, request, std::move(done));
+    };
+    const NbdReply reply = co_await call_client(attach);
+    if (reply.outcome != Outcome::success) {
+      co_return false;
+    }
+    const AttachmentReply tokens = decode<AttachmentReply>(reply.data).value();
+    if (!tokens) {
+      EXPECT_NE(tokens.error().code, ErrorCode::not_found) << tokens.error().message;
+      co_return false;
+    }
+    export_name = format_export_name({format_client_token(tokens->at(0).token), disk_name});
+    co_return true;
+  }
+
+  Task<Outcome> access_slot(size_t index, bool is_read) {
+    Slot& slot = slots[index];
+    nbd::RequestHeader header{
+        .command = nbd::command_read, .offset = index * slot_spacing, .length = slot_size};
+    const uint64_t value = random.draw_chance(0.1) ? 0 : ++last_value;
+    const bool is_saved = random.draw_chance(0.2);
+    Bytes payload;
+    if (!is_read) {
+      header.command = value == 0 ? nbd::command_write_zeroes : nbd::command_write;
+      header.flags = is_saved ? nbd::command_flag_fua : 0;
+      for (const Bytes word = encode(value); value != 0 && payload.size() < slot_size;) {
+        payload.insert(payload.end(), word.begin(), word.end());
+      }
+      slot.current_values.insert(value);
+      slot.saved_values.insert(value);
+    }
+    const auto send = [header, payload](NbdClient& nbd, auto done) {
+      nbd.is_open() ? nbd.send_request(header, payload, std::move(done)) : done(NbdReply{});
+    };
+    const NbdReply reply = co_await call_client(send);
+    if (reply.outcome == Outcome::success && !is_read) {
+      slot.current_values = {value};
+      slot.saved_values = is_saved ? slot.current_values : slot.saved_values;
+    }
+    for (size_t offset = 0; reply.outcome == Outcome::success && is_read && offset < slot_size;
+         offset += kibibyte) {
+      const auto actual = decode<uint64_t>(ByteView(reply.data).subspan(offset, sizeof(uint64_t)));
+      if (!slot.current_values.contains(*actual)) {
+        ADD_FAILURE() << fmt::format("at {} ms, slot {} has {} at offset {}; expected one of {}",
+                                     cluster.get_time() / 1ms, index, *actual, offset,
+                                     slot.current_values);
+        break;
+      }
+    }
+    co_return reply.outcome;
+  }
+
+  // Each queue has its own slots. Once the test is stopping, it reads all of them.
+  Task<Status> run_queue(size_t queue, Outcome& outcome) {
+    for (size_t read_count = 0;
+         outcome == Outcome::success && read_count < slot_count / queue_depth;) {
+      const size_t row = is_stopping ? read_count++ : random.draw_index(slot_count / queue_depth);
+      const Outcome result =
+          co_await access_slot(row * queue_depth + queue, is_stopping || random.draw_chance(0.5));
+      outcome = outcome == Outcome::success ? result : outcome;
+      co_await cluster.sleep(random.draw_duration(10us, get_max_interval()));
+    }
+    co_return Status();
+  }
+
+  Task<Outcome> run_connection() {
+    const auto connect = [this](NbdClient& nbd, auto done) {
+      nbd.close_socket();
+      nbd.open_export(socket_path, export_name, /*use_structured_replies=*/true, std::move(done));
+    };
+    Outcome outcome = (co_await call_client(connect)).outcome;
+    if (outcome != Outcome::success) {
+      EXPECT_TRUE(!process->is_alive() ||
+                  client->get_open_message().find("does not exist") == std::string::npos);
+      co_return outcome;
+    }
+    ++connection_count;
+    std::ignore = co_await for_each_index(
+        queue_depth, queue_depth, [&](uint64_t queue) { return run_queue(queue, outcome); });
+    co_return outcome;
+  }
+
+  // A VM reconnects for as long as it gets no error.
+  Task<> run_vms() {
+    for (Outcome outcome = Outcome::unanswered; outcome != Outcome::success;) {
+      const bool is_started = co_await start_vm();
+      outcome = Outcome::unanswered;
+      while (is_started && outcome == Outcome::unanswered && process->is_alive()) {
+        outcome = co_await run_connection();
+        co_await cluster.sleep(100ms);
+      }
+      if (process != nullptr && process->is_alive()) {
+        process->kill_process();
+      }
+      co_await cluster.sleep(random.draw_duration(1ms, 500ms));
+    }
+  }
+
+  Task<> run_moves() {
+    while (!is_stopping) {
+      const MoveDiskRequest request{disk_name,
+                                    static_cast<PairIndex>(random.draw_index(pair_count))};
+      const Result<MoveProgress> result = co_await send_request(*workload.vm_host, request);
+      if (result && result->source != request.destination) {
+        ++move_count;
+        longest_pause = std::max(longest_pause, result->longest_pause);
+      }
+      EXPECT_TRUE(result || result.error().code != ErrorCode::not_found) << result.error().message;
+      co_await cluster.sleep(random.draw_duration(1ms, 2 * get_max_interval()));
+    }
+  }
+
+  Task<> inject_faults(Duration deadline) {
+    while (cluster.get_time() < deadline) {
+      co_await cluster.sleep(random.draw_duration(100ms, 2s));
+      const auto fault = random.draw_one_of<Fault>(
+          {kill_node, cut_node_power, crash_many_nodes, restart_node_cleanly, pause_node,
+           partition_randomly, isolate_node, reset_connections, crash_vm_host, crash_vm_host,
+           pause_vm_host});
+      co_await fault(faults);
+    }
+  }
+
+  // One pair has the disk, and no other has an entry or an extent.
+  void stop_and_check() {
+    is_stopping = true;
+    ASSERT_TRUE(simulator.run_until([&] { return tasks.is_empty(); }, 120s));
+    simulator.run_for(20s);
+    uint64_t entry_count = 0;
+    for (uint32_t index = 0; index < pair_count; ++index) {
+      const auto report =
+          simulator.run_task(send_request(0, CheckMetadataRequest{}, PairIndex{index}));
+      ASSERT_TRUE(report) << report.error().message;
+      EXPECT_EQ(report->problems, std::vector<std::string>());
+      EXPECT_TRUE(report->disk_count != 0 || report->mapped_extent_count == 0);
+      entry_count += report->disk_count;
+    }
+    EXPECT_EQ(entry_count, 1);
+  }
+
+  Random& random = cluster.get_random();
+  const bool has_token = seed % 3 != 0;
+  Workload workload{cluster, false};  // It starts no client.
+  FaultContext faults{cluster, workload};
+  std::array<Slot, slot_count> slots;
+  SimulatedProcess* process = nullptr;
+  NbdClient* client = nullptr;
+  std::string socket_path;
+  std::string export_name;
+  uint64_t last_value = 0;
+  size_t connection_count = 0;
+  size_t move_count = 0;
+  Duration longest_pause{};
+  bool is_stopping = false;
+  TaskScope tasks;
+};
+
+class FaultlessMoves : public MoveScenario {};
+class FaultyMoves : public MoveScenario {};
+
+TEST_P(FaultlessMoves, VmKeepsItsConnection) {
+  ASSERT_TRUE(simulator.run_until([&] { return connection_count == 1; }, 10s));
+  ASSERT_TRUE(simulator.run_until([&] { return move_count >= 20; }, 20s));
+  stop_and_check();
+  EXPECT_EQ(connection_count, 1);
+  EXPECT_GT(longest_pause, 0ms);
+  EXPECT_LT(longest_pause, 100ms);
+}
+
+TEST_P(FaultyMoves, OneCurrentDiskRemains) {
+  TaskScope sequences;
+  for (int count = 0; count < 2; ++count) {
+    sequences.spawn(inject_faults(cluster.get_time() + 10s));
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return sequences.is_empty(); }, 300s));
+  SCOPED_TRACE(fmt::format("faults:\n{}", fmt::join(faults.fault_log, "\n")));
+  const size_t earlier_count = move_count;
+  EXPECT_TRUE(simulator.run_until([&] { return move_count >= earlier_count + 2; }, 120s));
+  stop_and_check();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FaultlessMoves, testing::Range<uint64_t>(0, 2));
+INSTANTIATE_TEST_SUITE_P(Seeds, FaultyMoves,
+                         testing::Range<uint64_t>(0,
+                                                  read_environment("FENCEVOL_MOVE_SEED_COUNT", 9)));
+
+}  // namespace
+}  // namespace fencevol
