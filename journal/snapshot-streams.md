@@ -48,13 +48,16 @@ at the first wrong frame. A checksum at the end alone would have let a damaged l
 | Snapshots only, alternating | | 0.4 + 1.2 to 1.3 | 10.0, 9.3, 13.3 |
 | Export of whole extents, limit 20, alternating | 3, 2, 2 | 0.8 to 0.9 + 1.0 to 1.2 | 17.4, 26.6, 52.4 |
 | Export of stored blocks, limit 20, one run | 16 | 0.5 + 1.4 | 13.8 |
+| No snapshots, at `9091d2ef` and a load average of 80 | | 0.3 to 0.4 + 0.4 to 0.5 | 6.2, 6.9, 6.4 |
+| Export of stored blocks, limit 20, alternating with those | 20 | 0.6 + 0.7 to 0.8 | 8.4, 7.3, 7.4 |
 
 Wrong guess: that the first export doubled the p99 only because it was unlimited. With a limit it reached 2 MB/s, and
 still took half a core. The fleet's disks have a few blocks in each extent, and the export read each allocated extent whole. It now asks for the
 dirty bitmap since an empty disk, and bridges holes of up to 16 KiB (a guess, not tuned). That gave about 7 times the rate for a fifth of
 the hosts' additional processor time. `nbdcopy` and `disk export` still follow `base:allocation`, and read whole extents.
 
-The latencies are too noisy to test the goal of 1.5 times the usual p99. That needs an idle machine.
+The last runs meet the goal of 1.5 times the usual p99, but half of that p99 is the generator's own lag, and their medians
+differ by 1.5 to 1.7 times. The test needs an idle machine and a real disk.
 
 ## Rates
 
