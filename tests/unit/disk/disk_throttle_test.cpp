@@ -46,7 +46,7 @@ TEST_F(DiskThrottleTest, AdmitsTheRequestRate) {
     throttle.set_limits({.requests_per_second = rate});
     const Connection& connection = add_connection(mebibyte);
     simulator.run_for(2s);
-    EXPECT_NEAR(connection.admitted_count, 2 * rate, 2 + rate / 100);
+    EXPECT_NEAR(connection.admitted_count, 2 * rate, 2 + 0.01 * static_cast<double>(rate));
     connections.clear();
   }
 }

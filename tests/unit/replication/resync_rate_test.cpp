@@ -63,8 +63,8 @@ TEST_P(ResyncBesideABulkWriter, EndsAndDelaysNoCommit) {
          written_count < (extent_count - initial_extent_count) * blocks_per_extent) {
     write_next_blocks();
   }
-  const double seconds = (get_time() - start_time) / 1.0s;
-  const double link_bytes = seconds * GetParam().link_bytes_per_second;
+  const double seconds = std::chrono::duration<double>(get_time() - start_time).count();
+  const double link_bytes = seconds * static_cast<double>(GetParam().link_bytes_per_second);
   RecordProperty("duration_ms", static_cast<int>(1000 * seconds));
   ASSERT_TRUE(is_in_sync());
   EXPECT_LT(max_commit_delay / 1ms, 100);

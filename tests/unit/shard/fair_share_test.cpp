@@ -46,7 +46,7 @@ class FairShare : public ShardFixture {
       log.commit_records(batch_record_count);
     }
     batch_record_count = log.count_uncommitted_records();
-    const int64_t block_count = log.count_uncommitted_bytes() / block_size;
+    const auto block_count = static_cast<int64_t>(log.count_uncommitted_bytes() / block_size);
     batch_timer->start(
         batch_record_count == 0 ? 20us : disk_latency + Duration(1s) * block_count / disk_rate);
   }
@@ -118,10 +118,13 @@ class FairShare : public ShardFixture {
                        disks[index].latencies.end());
     }
     std::ranges::sort(latencies);
-    return latencies.at(latencies.size() * 99 / 100) / 1.0ms;
+    return std::chrono::duration<double, std::milli>(latencies.at(latencies.size() * 99 / 100))
+        .count();
   }
 
-  double get_rate(const Disk& disk) const { return disk.saved_block_count / measured_seconds; }
+  double get_rate(const Disk& disk) const {
+    return static_cast<double>(disk.saved_block_count) / measured_seconds;
+  }
 
   double get_total_rate() const {
     double rate = 0;

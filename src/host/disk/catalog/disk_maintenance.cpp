@@ -151,7 +151,7 @@ Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names,
     return store_result(delete_disk(names[index], cancellation, owner_ids), results[index]);
   }));
   std::erase_if(results, [](const Status& status) { return status.has_value(); });
-  const Status collection_status = co_await collector_.collect_layers(std::move(owner_ids));
+  Status collection_status = co_await collector_.collect_layers(std::move(owner_ids));
   if (results.empty()) {
     co_return add_error_context("the disks are deleted, but their space is not free yet",
                                 collection_status);
