@@ -132,6 +132,10 @@ void BlockCache::drop_blocks(ShardId shard, const BlockSet& blocks) {
 }
 
 void BlockCache::protect_block(CachedBlock& block) {
+  if (std::exchange(block.is_prefetched, false)) {
+    --prefetched_count_;
+    return;
+  }
   block.is_evicted_first = false;
   block.is_protected = true;
   ++protected_count_;
@@ -155,6 +159,7 @@ std::unique_ptr<CachedBlock> BlockCache::extract_block(CachedBlock& block) {
                  block.block, block.shard);
   block.eviction_hook.unlink();
   block.buffer = {};
+  prefetched_count_ -= std::exchange(block.is_prefetched, false) ? 1 : 0;
   protected_count_ -= std::exchange(block.is_protected, false) ? 1 : 0;
   const auto extent = extents_.find(make_key(block.shard, block.block / blocks_per_extent));
   extent->second->cached.reset(block.block % blocks_per_extent);

@@ -31,6 +31,7 @@ struct CachedBlock {
   ShardId shard{};
   uint32_t pin_count = 0;  // Pinned blocks are not evicted. Dirty and uncommitted ones are pinned.
   BlockIndex block = 0;
+  bool is_prefetched = false;  // And not used since.
   bool is_protected = false;
   bool is_referenced = false;     // Used since it was last at the front of the protected list.
   bool is_evicted_first = false;  // Set while the block is pinned; cleared by its next use.
@@ -99,6 +100,15 @@ class BlockCache {
     }
   }
 
+  // The next use of a prefetched block counts as its first.
+  void mark_prefetched(CachedBlock& block) {
+    prefetched_count_ += std::exchange(block.is_prefetched, true) ? 0 : 1;
+  }
+  // Whether further prefetched blocks, beside `pending_count` others, would stay until their use.
+  bool has_room_for_prefetch(size_t pending_count) const {
+    return pending_count + (is_full() ? prefetched_count_ : 0) < get_capacity() / 8;
+  }
+
   bool is_full() const { return blocks_.size() >= get_capacity(); }
   uint64_t get_cached_bytes() const { return blocks_.size() * block_size; }
   // Includes the bookkeeping.
@@ -125,6 +135,7 @@ class BlockCache {
   uint64_t size_;
   uint64_t lock_memory_ = 0;
   size_t protected_count_ = 0;
+  size_t prefetched_count_ = 0;
   CachedBlockList<&CachedBlock::eviction_hook> probation_;  // Least recently used first.
   CachedBlockList<&CachedBlock::eviction_hook> protected_;
   boost::unordered_flat_map<uint64_t, std::unique_ptr<CachedBlock>> blocks_;

@@ -75,8 +75,10 @@ void BlockLoader::fetch_blocks(const BlockSet& blocks, const CarriedRead& carrie
 
 void BlockLoader::handle_reply(const ReadReply& reply) {
   // The data that a grant carries may turn out not to be needed.
-  if (const auto read = reads_.extract(reply.id)) {
-    read.mapped().done(reply.contents);
+  if (const auto read = reads_.find(reply.id); read != reads_.end()) {
+    Callback<const Result<BlockData>&> done = std::move(read->second.done);
+    reads_.erase(read);
+    done(reply.contents);
   }
 }
 

@@ -1,8 +1,6 @@
 // Fetches blocks of one shard from its primary into the host's cache. The caller holds their lock.
 #pragma once
 
-#include <map>
-
 #include "base/callback.h"
 #include "host/cache/block_cache.h"
 #include "protocol/shard_messages.h"
@@ -51,7 +49,7 @@ class BlockLoader {
   BlockCache& cache_;
   PrimarySender& sender_;
   uint64_t request_id_ = 0;
-  std::map<uint64_t, PendingRead> reads_;
+  boost::unordered_flat_map<uint64_t, PendingRead> reads_;
 };
 
 }  // namespace fencevol

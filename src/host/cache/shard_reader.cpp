@@ -5,13 +5,8 @@
 namespace fencevol {
 namespace {
 
-// A miss after this many adjacent cached blocks counts as part of a sequential read. Random reads
-// meet that condition only where nearly everything is cached already.
-constexpr uint32_t min_sequential_block_count = 8;
-constexpr uint32_t read_ahead_factor = 8;
-// Per shard. No client's memory limit covers a read-ahead, so this bounds its size on the primary.
-constexpr size_t max_read_ahead_count = 8;
-constexpr size_t max_failed_extent_count = 64;
+// Per shard. No client's memory limit covers a prefetch, so this bounds its size on the primary.
+constexpr size_t max_prefetch_block_count = 4 * mebibyte / block_size;
 constexpr std::array<uint8_t, block_size> zero_block{};
 
 }  // namespace
@@ -40,21 +35,43 @@ std::span<const ByteView> ShardReader::try_read(ExtentIndex extent, ByteRange ra
 void ShardReader::read(ExtentIndex extent, uint32_t offset, MutableByteView output,
                        Callback<Status> done) {
   const ByteRange range{offset, static_cast<uint32_t>(output.size())};
-  ReadOperation read{{extent, range.get_blocks()}, range, output.data(), std::move(done)};
-  if (locks_.try_pin(read.blocks, LockMode::shared)) {
-    read_pinned(std::move(read), {});
+  const auto read = read_pool_.acquire_node(reads_);
+  *read = {{extent, range.get_blocks()}, range, output.data(), std::move(done)};
+  if (locks_.try_pin(read->blocks, LockMode::shared)) {
+    read_pinned(read, {});
     return;
   }
-  const PinRequest request{read.blocks, LockMode::shared, true,
-                           loader_.get_missing_blocks(read.blocks)};
-  locks_.pin(request, [this, read = std::move(read),
-                       carried = request.read_blocks](PinResult result) mutable {
+  read->missing = loader_.get_missing_blocks(read->blocks);
+  locks_.pin({read->blocks, LockMode::shared, true, read->missing}, [this, read](PinResult result) {
     if (result.is_direct) {
-      read_direct(std::move(read));
+      read_direct(read);
     } else {
-      read_pinned(std::move(read), {result.read_id, carried});
+      read_pinned(read, {result.read_id, read->missing});
     }
   });
+}
+
+bool ShardReader::prefetch(const BlockSet& blocks, bool may_request_lock) {
+  const BlockSet missing{blocks.extent, loader_.get_missing_blocks(blocks)};
+  if (missing.mask.is_empty()) {
+    return true;
+  }
+  if (prefetch_block_count_ >= max_prefetch_block_count ||
+      !cache_.has_room_for_prefetch(prefetch_block_count_) ||
+      (!may_request_lock && !locks_.try_use(missing, LockMode::shared))) {
+    return false;
+  }
+  increment_counter<"volume.read_ahead">();
+  prefetch_block_count_ += missing.mask.count_blocks();
+  locks_.pin({missing, LockMode::shared, true, missing.mask, true},
+             [this, missing](PinResult result) {
+               if (result.is_direct) {
+                 prefetch_block_count_ -= missing.mask.count_blocks();
+               } else {
+                 prefetch_pinned(missing, {result.read_id, missing.mask});
+               }
+             });
+  return true;
 }
 
 // A direct read would recall this host's lock, and the cache may have the last intact copy.
@@ -100,88 +117,96 @@ BlockMask ShardReader::copy_cached_blocks(const ReadOperation& read) {
   return missing;
 }
 
-// Pins and returns the blocks after `read` that a sequential reader will need next. It uses only a
-// lock that the host holds, so it never calls another host back or waits for one.
-BlockMask ShardReader::pin_read_ahead(const ReadOperation& read) {
-  const BlockMask cached = loader_.get_cached_blocks(read.blocks.extent);
-  const uint32_t first = read.range.offset / block_size;
-  const uint32_t end = first + read.blocks.mask.count_blocks();
-  uint32_t run_length = 0;
-  while (run_length < first && cached.test(first - run_length - 1)) {
-    ++run_length;
-  }
-  if (run_length < min_sequential_block_count ||
-      read_ahead_extents_.size() >= max_read_ahead_count ||
-      read_ahead_extents_.contains(read.blocks.extent) ||
-      std::ranges::count(failed_extents_, read.blocks.extent) != 0) {
-    return {};
-  }
-  const uint32_t limit = std::min(end + run_length * read_ahead_factor, blocks_per_extent);
-  const BlockSet ahead{
-      read.blocks.extent,
-      loader_.get_missing_blocks({read.blocks.extent, BlockMask::make_range(end, limit)})};
-  if (ahead.mask.is_empty() || !locks_.try_pin(ahead, LockMode::shared)) {
-    return {};
-  }
-  increment_counter<"volume.read_ahead">();
-  read_ahead_extents_.insert(ahead.extent);
-  return ahead.mask;
-}
-
-void ShardReader::read_pinned(ReadOperation read, const CarriedRead& carried) {
-  const BlockMask missing = copy_cached_blocks(read);
-  if (missing.is_empty()) {
-    locks_.unpin(read.blocks, LockMode::shared);
-    read.done({});
+void ShardReader::read_pinned(ReadIterator read, const CarriedRead& carried) {
+  const auto prefetch = std::ranges::find_if(prefetches_, [&](const Prefetch& running) {
+    return running.blocks.extent == read->blocks.extent &&
+           running.missing.intersects(read->blocks.mask);
+  });
+  if (prefetch != prefetches_.end() && carried.id == 0) {
+    prefetch->waiters.push_back(read);
     return;
   }
-  const BlockSet ahead{read.blocks.extent, carried.id == 0 ? pin_read_ahead(read) : BlockMask{}};
-  const BlockSet fetched{ahead.extent, missing | ahead.mask};
+  read->missing = copy_cached_blocks(*read);
+  if (read->missing.is_empty()) {
+    locks_.unpin(read->blocks, LockMode::shared);
+    finish_read(read, {});
+    return;
+  }
   loader_.fetch_blocks(
-      fetched, carried,
-      [this, fetched, ahead, read = std::move(read)](const Result<BlockData>& contents) mutable {
+      {read->blocks.extent, read->missing}, carried,
+      [this, read](const Result<BlockData>& contents) {
         if (contents) {
-          store_fetched_blocks(read, fetched, *contents);
+          for_each_block_data(*contents, read->missing, [&](uint32_t offset, const uint8_t* data) {
+            read->range.copy_from_block(offset, data, read->output);
+          });
+          store_fetched_blocks({read->blocks.extent, read->missing}, *contents, false);
         }
-        if (!ahead.mask.is_empty()) {
-          read_ahead_extents_.erase(ahead.extent);
-          locks_.unpin(ahead, LockMode::shared);
-          if (!contents) {  // A corrupt block that the client has not asked for is not its error.
-            increment_counter<"volume.read_ahead_failed">();
-            if (failed_extents_.size() == max_failed_extent_count) {
-              failed_extents_.pop_front();
-            }
-            failed_extents_.push_back(ahead.extent);
-            read_pinned(std::move(read), {});
-            return;
-          }
-        }
-        locks_.unpin(read.blocks, LockMode::shared);
-        read.done(contents.map([](const BlockData&) {}));
+        locks_.unpin(read->blocks, LockMode::shared);
+        finish_read(read, contents.map([](const BlockData&) {}));
       });
 }
 
-void ShardReader::store_fetched_blocks(const ReadOperation& read, const BlockSet& blocks,
-                                       const BlockData& contents) {
+void ShardReader::read_direct(ReadIterator read) {
+  direct_.submit_operation(read->blocks.extent, read->range, DirectRead{},
+                           [this, read](const Result<DirectResult>& result) {
+                             finish_read(read, result.map([&](const DirectResult& value) {
+                               copy_bytes(value.data, read->output);
+                             }));
+                           });
+}
+
+void ShardReader::finish_read(ReadIterator read, Status status) {
+  Callback<Status> done = std::move(read->done);
+  read_pool_.release_node(reads_, read);
+  done(std::move(status));
+}
+
+void ShardReader::prefetch_pinned(const BlockSet& blocks, const CarriedRead& carried) {
+  const auto prefetch = prefetches_.insert(prefetches_.end(), {blocks});
+  // A write that preceded the pin may have made a block dirty, and then may commit and leave the
+  // cache before the reply arrives. Only the blocks that are still missing are sure to be current.
+  const BlockSet missing{blocks.extent, loader_.get_missing_blocks(blocks)};
+  prefetch->missing = missing.mask;
+  if (missing.mask.is_empty()) {
+    finish_prefetch(prefetch, BlockData{});
+    return;
+  }
+  loader_.fetch_blocks(missing, carried, [this, prefetch](const Result<BlockData>& contents) {
+    finish_prefetch(prefetch, contents);
+  });
+}
+
+// After a failure each waiter fetches its own blocks, so it gets no error for another block.
+void ShardReader::finish_prefetch(PrefetchIterator prefetch, const Result<BlockData>& contents) {
+  const Prefetch finished = std::move(*prefetch);
+  prefetches_.erase(prefetch);
+  prefetch_block_count_ -= finished.blocks.mask.count_blocks();
+  if (contents) {
+    store_fetched_blocks({finished.blocks.extent, finished.missing}, *contents, true);
+  } else {
+    increment_counter<"volume.read_ahead_failed">();
+  }
+  locks_.unpin(finished.blocks, LockMode::shared);
+  for (const ReadIterator read : finished.waiters) {
+    read_pinned(read, {});
+  }
+}
+
+void ShardReader::store_fetched_blocks(const BlockSet& blocks, const BlockData& contents,
+                                       bool is_prefetch) {
   for_each_block_data(contents, blocks.mask, [&](uint32_t offset, const uint8_t* data) {
-    if (read.blocks.mask.test(offset)) {
-      read.range.copy_from_block(offset, data, read.output);
-    }
     if (data != nullptr) {
-      cache_.unpin_block(loader_.pin_cached_block(blocks.get_block(offset), data));
+      CachedBlock& block = loader_.pin_cached_block(blocks.get_block(offset), data);
+      if (is_prefetch && !block.is_protected) {
+        cache_.mark_prefetched(block);
+      }
+      cache_.unpin_block(block);
     }
   });
-  cache_.add_zero_blocks(shard_, {blocks.extent, blocks.mask - contents.mapped -
-                                                     loader_.get_cached_blocks(blocks.extent)});
-}
-
-void ShardReader::read_direct(ReadOperation read) {
-  direct_.submit_operation(
-      read.blocks.extent, read.range, DirectRead{},
-      [output = read.output,
-       done = std::move(read.done)](const Result<DirectResult>& result) mutable {
-        done(result.map([&](const DirectResult& value) { std::ranges::copy(value.data, output); }));
-      });
+  if (const BlockMask unmapped = blocks.mask - contents.mapped; !unmapped.is_empty()) {
+    cache_.add_zero_blocks(shard_,
+                           {blocks.extent, unmapped - loader_.get_cached_blocks(blocks.extent)});
+  }
 }
 
 }  // namespace fencevol

@@ -1,9 +1,9 @@
 // Coherent reads of one shard's data: from the cache, from the primary, or in direct mode.
 #pragma once
 
-#include <deque>
-#include <set>
+#include <list>
 
+#include "base/node_pool.h"
 #include "host/cache/block_loader.h"
 #include "host/locks/lock_client.h"
 #include "host/session/direct_client.h"
@@ -20,33 +20,47 @@ class ShardReader {
   std::span<const ByteView> try_read(ExtentIndex extent, ByteRange range);
   // See Volume::read().
   void read(ExtentIndex extent, uint32_t offset, MutableByteView output, Callback<Status> done);
+  // See Volume::prefetch().
+  bool prefetch(const BlockSet& blocks, bool may_request_lock);
   // See Volume::verify_stored_blocks().
   void verify_stored_blocks(const BlockSet& blocks, Callback<Status> done);
 
  private:
+  // Pooled, so that each callback is two pointers, which a Callback stores inline.
   struct ReadOperation {
     BlockSet blocks;
     ByteRange range;
     uint8_t* output = nullptr;
     Callback<Status> done;
+    BlockMask missing;  // The blocks that it requests from the primary.
   };
+  using ReadIterator = std::list<ReadOperation>::iterator;
+
+  struct Prefetch {
+    BlockSet blocks;
+    BlockMask missing;                  // The blocks that it requests from the primary.
+    std::vector<ReadIterator> waiters;  // They have pinned their locks.
+  };
+  using PrefetchIterator = std::list<Prefetch>::iterator;
 
   BlockMask copy_cached_blocks(const ReadOperation& read);
-  BlockMask pin_read_ahead(const ReadOperation& read);
-  void read_pinned(ReadOperation read, const CarriedRead& carried);
-  void store_fetched_blocks(const ReadOperation& read, const BlockSet& blocks,
-                            const BlockData& contents);
-  void read_direct(ReadOperation read);
+  void read_pinned(ReadIterator read, const CarriedRead& carried);
+  void read_direct(ReadIterator read);
+  void finish_read(ReadIterator read, Status status);
+  void prefetch_pinned(const BlockSet& blocks, const CarriedRead& carried);
+  void finish_prefetch(PrefetchIterator prefetch, const Result<BlockData>& contents);
+  void store_fetched_blocks(const BlockSet& blocks, const BlockData& contents, bool is_prefetch);
 
   ShardId shard_;
   BlockCache& cache_;
   LockClient& locks_;
   BlockLoader& loader_;
   DirectClient& direct_;
-  std::vector<ByteView> views_;               // The result of try_read().
-  std::set<ExtentIndex> read_ahead_extents_;  // Those with a read-ahead in flight.
-  // The last extents whose read-ahead failed. The next one would wait for the same block.
-  std::deque<ExtentIndex> failed_extents_;
+  std::vector<ByteView> views_;  // The result of try_read().
+  NodePool<ReadOperation> read_pool_;
+  std::list<ReadOperation> reads_;
+  std::list<Prefetch> prefetches_;   // Those that have pinned their locks.
+  size_t prefetch_block_count_ = 0;  // Also of those that wait for their locks.
 };
 
 }  // namespace fencevol

@@ -159,6 +159,10 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
     return true;
   }
 
+  bool prefetch(ExtentAddress extent, const BlockMask& blocks, bool may_request_lock) override {
+    return get_shard(extent.shard).prefetch({extent.extent, blocks}, may_request_lock);
+  }
+
   void verify_stored_blocks(ExtentAddress extent, const BlockMask& blocks,
                             Callback<Status> done) override {
     get_shard(extent.shard).verify_stored_blocks({extent.extent, blocks}, std::move(done));

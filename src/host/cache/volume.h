@@ -66,6 +66,10 @@ class Volume : public LeaseGate, public AdvisoryLocks, public MetadataPins {
   virtual std::span<const ByteView> try_read(ExtentAddress extent, ByteRange range) = 0;
   virtual bool try_write(WriteGroup& group, ExtentAddress extent, uint32_t offset,
                          ByteView data) = 0;
+  // Starts to load `blocks` into the cache, and ignores a failure. Returns false, and does nothing,
+  // if too much is prefetched already, or if the host lacks the lock and may not request it. A
+  // request is passive (I24). The extent need not stay mapped, because the lock covers the data.
+  virtual bool prefetch(ExtentAddress extent, const BlockMask& blocks, bool may_request_lock) = 0;
   // Fails as a read without the cache would. Skips the blocks that have an uncommitted write, and
   // leaves the cache unchanged.
   virtual void verify_stored_blocks(ExtentAddress extent, const BlockMask& blocks,

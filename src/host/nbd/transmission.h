@@ -11,11 +11,11 @@
 #include <list>
 #include <optional>
 
+#include "base/node_pool.h"
 #include "host/disk/access/traffic.h"
 #include "host/nbd/application_session.h"
 #include "host/nbd/client_socket.h"
 #include "host/nbd/connection_control.h"
-#include "host/nbd/pools.h"
 #include "host/nbd/request.h"
 #include "runtime/net/byte_queue.h"
 

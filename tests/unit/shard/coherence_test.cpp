@@ -57,6 +57,10 @@ class ReadAhead : public ShardFixture {
     ASSERT_EQ(read_bytes(1, 0, extent_size).size(), extent_size);
   }
 
+  bool prefetch_extent(bool may_request_lock) {
+    return hosts[2].volume->prefetch(extent, BlockMask::make_full(), may_request_lock);
+  }
+
   void expect_blocks(uint32_t begin, uint32_t end) {
     for (uint32_t block = begin; block < end; ++block) {
       ASSERT_EQ(read_bytes(2, block * block_size, block_size), Bytes(block_size, block)) << block;
@@ -65,13 +69,16 @@ class ReadAhead : public ShardFixture {
 };
 
 TEST_F(ReadAhead, SequentialReadsOfAnExtentNeedFewRequests) {
+  expect_blocks(0, 1);
   get_data_log().read_count = 0;
+  ASSERT_TRUE(prefetch_extent(false));
   expect_blocks(0, blocks_per_extent);
-  EXPECT_LE(get_data_log().read_count, 10);
+  EXPECT_EQ(get_data_log().read_count, 1);
 }
 
 TEST_F(ReadAhead, ACorruptBlockFailsNoReadOfAnotherBlock) {
   get_data_log().corrupt_blocks.set(20);
+  ASSERT_TRUE(prefetch_extent(true));
   expect_blocks(0, 20);
   expect_blocks(21, blocks_per_extent);
 }
@@ -80,6 +87,7 @@ TEST_F(ReadAhead, LeavesTheLockOfAnotherHostInPlace) {
   expect_blocks(0, 8);
   ASSERT_TRUE(write_bytes(0, 20 * block_size, Bytes(block_size, 99)));
   get_data_log().hold_commits(true);
+  EXPECT_FALSE(prefetch_extent(false));
   expect_blocks(8, 20);
   get_data_log().hold_commits(false);
   EXPECT_EQ(read_bytes(2, 20 * block_size, block_size), Bytes(block_size, 99));

@@ -33,13 +33,9 @@ TEST_F(Resources, APrimaryWithoutALeaseKeepsNoAbandonedConnection) {
 
 TEST_F(Resources, ConcurrentMissesStartFewReadAheads) {
   constexpr uint32_t extent_count = 32;
-  constexpr uint32_t cached_size = 28 * block_size;
   start_cluster();
   for (BlockIndex block = 0; block < extent_count * blocks_per_extent; ++block) {
     get_data_log().get_blocks()[block] = Bytes(block_size, 1);
-  }
-  for (ExtentIndex index = 0; index < extent_count; ++index) {
-    read_bytes(0, 0, cached_size, {data_shard, index});
   }
   const Link& link =
       simulator.get_network().get_link(target->get_machine(), simulator.get_machine("host-0"));
@@ -47,15 +43,18 @@ TEST_F(Resources, ConcurrentMissesStartFewReadAheads) {
   uint32_t pending_count = 0;
   for (uint32_t index = 0; index < 16 * extent_count; ++index, ++pending_count) {
     Bytes& output = buffers.emplace_back(block_size);
-    hosts[0].volume->read({data_shard, index / 16}, cached_size, output,
+    if (index % 16 == 0) {
+      hosts[0].volume->prefetch({data_shard, index / 16}, BlockMask::make_full(), true);
+    }
+    hosts[0].volume->read({data_shard, index / 16}, 0, output,
                           [&pending_count, &output](const Status& status) {
                             EXPECT_TRUE(status && output == Bytes(block_size, 1));
                             --pending_count;
                           });
   }
   EXPECT_TRUE(simulator.run_until([&] { return pending_count == 0; }));
-  // The reads need 2 MiB, and 8 read-aheads at most 8 MiB.
-  EXPECT_LE(link.sent_bytes - initial_bytes, 10 * mebibyte);
+  // The reads need 2 MiB, and the prefetches of one shard at most 5 MiB.
+  EXPECT_LE(link.sent_bytes - initial_bytes, 7 * mebibyte);
 }
 
 TEST_F(Resources, SavedWritesLeaveNoMemoryBehind) {

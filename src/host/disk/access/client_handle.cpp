@@ -73,6 +73,7 @@ std::span<const ByteView> ClientHandle::try_read(uint64_t offset, size_t length)
     return {};
   }
   volume_.record_read(*write_state_.group);
+  prefetch_for_read(offset, length);
   return volume_.try_read(
       *extent, {static_cast<uint32_t>(offset % extent_size), static_cast<uint32_t>(length)});
 }
@@ -86,6 +87,7 @@ bool ClientHandle::try_write(uint64_t offset, ByteView data) {
     return false;
   }
   write_state_.discarded_ranges.remove_range(offset, offset + data.size());
+  prefetch_for_write(offset, data.size());
   if (flush_predictor_.record_write()) {
     start_early_write_back();
   }
@@ -97,7 +99,23 @@ void ClientHandle::start_early_write_back() {
   io_.flush(write_state_, [] {});
 }
 
+// Other hosts may be writing the next blocks of a shared disk, so their locks stay there.
+void ClientHandle::prefetch_for_read(uint64_t offset, size_t length) {
+  stream_detector_.record_request(
+      offset, length, info_.size, [this](uint64_t begin, uint64_t size) {
+        return !permit_.is_stale() && chain_.prefetch(begin, size, !permit_.is_disk_shared());
+      });
+}
+
+// A stream of small writes that are not aligned needs the old contents of each block.
+void ClientHandle::prefetch_for_write(uint64_t offset, size_t length) {
+  if ((offset | length) % block_size != 0 && length <= 2 * size_t{block_size}) {
+    prefetch_for_read(offset, length);
+  }
+}
+
 void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {
+  prefetch_for_read(offset, output.size());
   volume_.record_read(*write_state_.group);
   if (permit_.is_read_tracked(offset, output.size())) {
     run_task(permit_.read_tracked(offset, output), std::move(done));
@@ -125,6 +143,7 @@ void ClientHandle::verify_stored_range(uint64_t offset, uint64_t length, Callbac
 }
 
 void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) {
+  prefetch_for_write(offset, data.size());
   const bool is_flush_expected = flush_predictor_.record_write();
   write_state_.discarded_ranges.remove_range(offset, offset + data.size());
   if (DiskIo::covers_partial_last_block(info_, offset, data.size())) {

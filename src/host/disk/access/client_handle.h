@@ -8,6 +8,7 @@
 #include "host/disk/access/flush_predictor.h"
 #include "host/disk/access/open_disk_table.h"
 #include "host/disk/access/range_locks.h"
+#include "host/disk/access/stream_detector.h"
 #include "host/disk/access/writer_gate.h"
 #include "host/disk/layers/dirty_bitmaps.h"
 
@@ -103,6 +104,8 @@ class ClientHandle final : public DiskHandle {
   // Returns nothing unless the range lies in one mapped extent, and an operation may complete now.
   std::optional<ExtentAddress> find_ready_extent(uint64_t offset, size_t length) const;
   void start_early_write_back();
+  void prefetch_for_read(uint64_t offset, size_t length);
+  void prefetch_for_write(uint64_t offset, size_t length);
   Request& start_request(BlockPin map_pin, Callback<Status> done);
   void finish_request(Request& request, Status status);
   template <class Value>
@@ -138,6 +141,7 @@ class ClientHandle final : public DiskHandle {
   std::vector<AdvisoryLockId> ancestor_lock_ids_;
   std::unique_ptr<DirtyBitmaps> bitmaps_;  // Created at the first use.
   FlushPredictor flush_predictor_;
+  StreamDetector stream_detector_;
   Cancellation zero_cancellation_;
   uint64_t operation_count_ = 0;
   bool is_closing_ = false;

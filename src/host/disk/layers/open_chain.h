@@ -48,6 +48,8 @@ class OpenChain {
   std::optional<ExtentAddress> find_address(uint64_t offset) const {
     return is_direct_ ? map_.find_address(disk_.disk_id, offset / extent_size) : std::nullopt;
   }
+  // As Volume::prefetch(), for a range within one extent, in each layer whose mapping is cached.
+  bool prefetch(uint64_t offset, size_t length, bool may_request_lock);
   // A write after try_pin_for_write() is counted here.
   ModificationTracker& get_modifications() { return modifications_; }
 

@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <list>
 
-namespace fencevol::nbd {
+namespace fencevol {
 
 // Moves list nodes between a free list and their users' lists. Iterators stay valid meanwhile.
 template <class Element>
@@ -37,4 +37,4 @@ class NodePool {
   List free_nodes_;
 };
 
-}  // namespace fencevol::nbd
+}  // namespace fencevol

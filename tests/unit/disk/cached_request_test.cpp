@@ -1,0 +1,138 @@
+// The requests that complete within the call, and the prefetch that makes a stream's do so.
+#include "base/gather.h"
+#include "host/disk/access/stream_detector.h"
+#include "unit/disk/disk_cluster.h"
+
+namespace fencevol {
+namespace {
+
+constexpr uint64_t disk_size = 8 * mebibyte + 512;
+
+std::optional<Bytes> try_read_bytes(DiskHandle& disk, uint64_t offset, size_t length) {
+  const std::span<const ByteView> parts = disk.try_read(offset, length);
+  Bytes bytes(get_total_size(parts));
+  copy_parts(parts, bytes.data());
+  return parts.empty() ? std::nullopt : std::optional(bytes);
+}
+
+// Host 1 writes the disk, so host 0 starts without a lock or a cached block.
+class CachedRequestTest : public testing::Test {
+ public:
+  void SetUp() override {
+    ASSERT_TRUE(cluster.run_operation<Status>([this](auto done) {
+      cluster.get_manager(1).create_disks({"a"}, disk_size, DiskPolicy::single_writer, done);
+    }));
+    DiskHandle& writer = cluster.open_disk(1, "a");
+    Random random(1);
+    std::ranges::generate(content, [&] { return static_cast<uint8_t>(random.draw_bits()); });
+    ASSERT_TRUE(cluster.write_bytes(writer, 0, content));
+    cluster.close_disk(writer);
+    disk = &cluster.open_disk(0, "a");
+    ASSERT_TRUE(cluster.write_bytes(*disk, 0, get_content(0, block_size)));
+  }
+
+  Bytes get_content(uint64_t offset, size_t length) const {
+    const ByteView bytes = ByteView(content).subspan(offset, length);
+    return {bytes.begin(), bytes.end()};
+  }
+
+  void wait_for_prefetch() { cluster.simulator.run_for(50ms); }
+
+  DiskCluster cluster;
+  Bytes content = Bytes(disk_size);
+  DiskHandle* disk = nullptr;
+};
+
+TEST_F(CachedRequestTest, NeedsTheLeaseTheLockAndTheBlocks) {
+  const Bytes data(100, 7);
+  EXPECT_FALSE(disk->try_write(4 * mebibyte, data));
+  EXPECT_EQ(try_read_bytes(*disk, block_size - 1, 2), std::nullopt);
+  cluster.hosts[0]->lease->is_on = false;
+  EXPECT_FALSE(disk->try_write(10, data));
+  EXPECT_EQ(try_read_bytes(*disk, 10, 100), std::nullopt);
+  cluster.hosts[0]->lease->is_on = true;
+  EXPECT_EQ(try_read_bytes(*disk, 10, 100), get_content(10, 100));
+  ASSERT_TRUE(disk->try_write(10, data));
+  std::ranges::copy(data, content.begin() + 10);
+  EXPECT_EQ(try_read_bytes(*disk, 0, block_size), get_content(0, block_size));
+
+  EXPECT_EQ(cluster.read_bytes(cluster.open_disk(1, "a"), 0, block_size),
+            get_content(0, block_size));
+  EXPECT_FALSE(disk->try_write(10, data));
+}
+
+TEST_F(CachedRequestTest, SequentialReadsFindTheirBlocksCached) {
+  constexpr size_t length = 24 * kibibyte;
+  size_t miss_count = 0;
+  for (uint64_t offset = 0; offset < disk_size; offset += length) {
+    const size_t size = std::min<size_t>(length, disk_size - offset);
+    std::optional<Bytes> bytes = try_read_bytes(*disk, offset, size);
+    if (!bytes) {
+      miss_count += offset / extent_size == (offset + size - 1) / extent_size ? 1 : 0;
+      bytes = cluster.read_bytes(*disk, offset, size);
+    }
+    ASSERT_EQ(bytes, get_content(offset, size)) << offset;
+    wait_for_prefetch();
+  }
+  EXPECT_EQ(miss_count, 3);
+}
+
+TEST_F(CachedRequestTest, StreamOfMisalignedWritesWaitsForNoRead) {
+  const Bytes data(block_size, 7);
+  size_t miss_count = 0;
+  for (uint64_t offset = 512; offset + data.size() < extent_size; offset += data.size()) {
+    if (!disk->try_write(offset, data)) {
+      ++miss_count;
+      ASSERT_TRUE(cluster.write_bytes(*disk, offset, data));
+    }
+    std::ranges::copy(data, &content[offset]);
+    wait_for_prefetch();
+  }
+  EXPECT_LE(miss_count, StreamDetector::min_run_length / block_size + 1);
+  EXPECT_EQ(cluster.read_bytes(cluster.open_disk(1, "a"), 0, disk_size), content);
+}
+
+TEST_F(CachedRequestTest, CorruptBlockAfterAStreamFailsOnlyItsOwnRead) {
+  constexpr uint32_t corrupt_block = 40;
+  for (size_t shard = 1; shard < cluster.logs.size(); ++shard) {
+    cluster.logs[shard]->corrupt_blocks.set(corrupt_block);
+  }
+  for (uint64_t block = 0; block < 2 * corrupt_block; ++block) {
+    Bytes output(block_size);
+    const Status status = cluster.run_operation<Status>(
+        [&](auto done) { disk->read(block * block_size, output, done); });
+    ASSERT_EQ(status.has_value(), block != corrupt_block) << block;
+    EXPECT_TRUE(!status || output == get_content(block * block_size, block_size)) << block;
+  }
+}
+
+TEST(StreamDetector, PrefetchesEachByteOfInterleavedStreamsOnceAndNothingElse) {
+  constexpr uint64_t size = 64 * mebibyte;
+  constexpr uint64_t length = 16 * kibibyte;
+  constexpr std::array<uint64_t, 2> begins{mebibyte, size - 8 * mebibyte};
+  StreamDetector detector;
+  std::array<uint64_t, 2> ends{};
+  Random random(1);
+  for (uint64_t position = 0; position < 8 * mebibyte; position += length) {
+    for (size_t stream = 0; stream < begins.size(); ++stream) {
+      const uint64_t offset = begins[stream] + position;
+      detector.record_request(offset, length, size, [&](uint64_t begin, uint64_t piece_size) {
+        EXPECT_EQ(begin, std::max(ends[stream], offset + length));
+        EXPECT_LE(begin % extent_size + piece_size, extent_size);
+        ends[stream] = begin + piece_size;
+        EXPECT_LE(ends[stream], offset + length + StreamDetector::max_distance);
+        return true;
+      });
+    }
+    const uint64_t offset = 16 * mebibyte + random.draw_index(4096) * 2 * block_size;
+    detector.record_request(offset, block_size, size, [](uint64_t, uint64_t) {
+      ADD_FAILURE() << "a random request was taken for a stream";
+      return true;
+    });
+  }
+  EXPECT_GT(ends[0], begins[0] + 9 * mebibyte);
+  EXPECT_EQ(ends[1], size);
+}
+
+}  // namespace
+}  // namespace fencevol
