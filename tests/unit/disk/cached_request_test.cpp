@@ -78,6 +78,7 @@ TEST_F(CachedRequestTest, SequentialReadsFindTheirBlocksCached) {
 }
 
 TEST_F(CachedRequestTest, StreamOfMisalignedWritesWaitsForNoRead) {
+  cluster.simulator.run_for(2s);  // Until then, each write calls host 1 back.
   const Bytes data(block_size, 7);
   size_t miss_count = 0;
   for (uint64_t offset = 512; offset + data.size() < extent_size; offset += data.size()) {
