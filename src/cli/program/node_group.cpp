@@ -8,6 +8,7 @@
 #include "cli/local_cluster/readiness.h"
 #include "cli/node_process.h"
 #include "cli/program/command_line.h"
+#include "cli/program/huge_text.h"
 #include "runtime/net/tls.h"
 
 namespace fencevol {
@@ -173,6 +174,7 @@ class NodeGroup final : public CommandGroup {
   Status run_configured_node(NodeRole role) const {
     return line_.load_cluster_config().and_then([&](const ClusterConfig& cluster) {
       return find_node(cluster, role, name_).and_then([&](const NodeConfig* node) {
+        map_text_with_huge_pages();
         return run_node(cluster, {role, node}, cpu_options_);
       });
     });
