@@ -39,6 +39,7 @@ void BufferPool::release_buffer(Buffer buffer) {
 }
 
 MutableByteView ByteQueue::reserve(size_t size) {
+  peak_size_ = std::max(peak_size_, get_size() + size);
   if (buffer_.capacity - end_ < size) {
     // Moving the content within its buffer must free as much space as it copies, or a queue that
     // stays nearly full would take quadratic time.
@@ -46,8 +47,10 @@ MutableByteView ByteQueue::reserve(size_t size) {
     if (content.size() <= begin_ && content.size() + size <= buffer_.capacity) {
       copy_bytes(content, buffer_.data.get());
     } else {
-      BufferPool::Buffer larger =
-          pool_->acquire_buffer(std::max(content.size() + size, buffer_.capacity + 1));
+      // Each message of a series of large ones would otherwise be copied at every doubling.
+      const size_t expected_size = content.empty() ? 0 : previous_peak_size_;
+      BufferPool::Buffer larger = pool_->acquire_buffer(
+          std::max({content.size() + size, buffer_.capacity + 1, expected_size}));
       copy_bytes(content, larger.data.get());
       pool_->release_buffer(std::exchange(buffer_, std::move(larger)));
     }
@@ -69,6 +72,7 @@ void ByteQueue::consume(size_t size) {
     pool_->release_buffer(std::exchange(buffer_, {}));
     begin_ = 0;
     end_ = 0;
+    previous_peak_size_ = std::exchange(peak_size_, 0);
   }
 }
 
@@ -77,6 +81,8 @@ void ByteQueue::swap(ByteQueue& other) noexcept {
   std::swap(buffer_, other.buffer_);
   std::swap(begin_, other.begin_);
   std::swap(end_, other.end_);
+  std::swap(peak_size_, other.peak_size_);
+  std::swap(previous_peak_size_, other.previous_peak_size_);
 }
 
 }  // namespace fencevol

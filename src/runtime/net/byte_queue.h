@@ -65,6 +65,8 @@ class ByteQueue {
   BufferPool::Buffer buffer_;
   size_t begin_ = 0;
   size_t end_ = 0;
+  size_t peak_size_ = 0;  // Of the content and the reserved space, since the queue was last empty.
+  size_t previous_peak_size_ = 0;
 };
 
 }  // namespace fencevol
