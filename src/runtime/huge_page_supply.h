@@ -17,16 +17,24 @@ class HugePageSupply {
  public:
   static constexpr size_t page_size = 2 * mebibyte;
   static constexpr uint64_t max_lead_count = 4;
+  // The first pages consist of small ones, so a supply that is hardly used takes little memory and
+  // no thread.
+  static constexpr uint64_t untouched_count = 2;
 
-  // Reserves addresses for `page_count` pages, which use no memory until they are touched.
+  // Reserves addresses for `page_count` consecutive pages, which count against no overcommit limit.
   explicit HugePageSupply(uint64_t page_count);
   ~HugePageSupply();
 
   // Requires that fewer than `page_count` have been taken. Waits if the thread has fallen behind.
   // The page is valid until the supply is destroyed.
   MutableByteView take_page();
+  uint8_t* get_first_page() const { return first_page_; }
+  // Returns the memory of whole small pages that were taken to the kernel. They stay usable, with
+  // unspecified contents.
+  void discard_range(MutableByteView range);
 
  private:
+  void enable_page(uint64_t index, int advice);
   void touch_pages();
 
   const uint64_t page_count_;
@@ -35,7 +43,8 @@ class HugePageSupply {
   std::mutex mutex_;
   std::condition_variable has_changed_;
   uint64_t taken_count_ = 0;
-  uint64_t touched_count_ = 0;
+  uint64_t touched_count_ = untouched_count;  // Includes the pages that need no touch.
+  uint64_t split_count_ = 0;                  // The first pages, which have lost MADV_HUGEPAGE.
   bool is_stopping_ = false;
   std::thread thread_;
 };

@@ -10,8 +10,8 @@ void BlockPool::add_free_buffer() {
     discarded_indexes_.pop_back();
     return;
   }
-  if (reference_counts_.size() * block_size == region_.get_size()) {
-    region_.grow();
+  if (reference_counts_.size() * block_size % HugePageSupply::page_size == 0) {
+    pages_.take_page();
   }
   free_indexes_.push_back(static_cast<uint32_t>(reference_counts_.size()));
   reference_counts_.push_back(0);
@@ -25,7 +25,7 @@ void BlockPool::limit_resident_count(size_t count) {
   std::ranges::sort(indexes);
   for (size_t begin = 0, end = 1; begin < excess_count; ++end) {
     if (end == excess_count || indexes[end] != indexes[end - 1] + 1) {
-      region_.discard_range(size_t{indexes[begin]} * block_size, (end - begin) * block_size);
+      pages_.discard_range({get_data(indexes[begin]), (end - begin) * block_size});
       begin = end;
     }
   }

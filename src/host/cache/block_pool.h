@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "protocol/geometry.h"
-#include "runtime/reserved_region.h"
+#include "runtime/huge_page_supply.h"
 
 namespace fencevol {
 
@@ -18,8 +18,9 @@ class BlockBuffer;
 // Outlives its buffers.
 class BlockPool {
  public:
-  // The pool uses memory only for the buffers that it has handed out.
-  explicit BlockPool(uint64_t capacity) : region_(capacity) {}
+  // The pool's memory grows with the buffers that it has handed out.
+  explicit BlockPool(uint64_t capacity)
+      : pages_(divide_round_up(capacity, HugePageSupply::page_size)) {}
 
   // The buffer's bytes are unspecified.
   BlockBuffer allocate_buffer();
@@ -31,9 +32,12 @@ class BlockPool {
  private:
   friend class BlockBuffer;
 
+  uint8_t* get_data(uint32_t index) const {
+    return pages_.get_first_page() + size_t{index} * block_size;
+  }
   void add_free_buffer();
 
-  ReservedRegion region_;
+  HugePageSupply pages_;
   std::vector<uint32_t> reference_counts_;   // By index.
   std::vector<uint32_t> free_indexes_;       // The most recently freed last.
   std::vector<uint32_t> discarded_indexes_;  // Free, and without memory.
@@ -61,7 +65,7 @@ class BlockBuffer {
     }
   }
 
-  uint8_t* get_data() const { return pool_->region_.get_data() + size_t{index_} * block_size; }
+  uint8_t* get_data() const { return pool_->get_data(index_); }
   ByteView get_bytes() const { return {get_data(), block_size}; }
 
  private:

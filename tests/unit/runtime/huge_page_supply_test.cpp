@@ -20,9 +20,9 @@ bool is_resident(uint8_t* address) {
 
 TEST(HugePageSupply, TouchesABoundedNumberOfPagesAheadOfTheirUse) {
   constexpr uint64_t lead_count = HugePageSupply::max_lead_count;
-  HugePageSupply supply(4 * lead_count);
+  HugePageSupply supply(16 * lead_count);
   uint8_t* last_page = nullptr;
-  for (uint64_t index = 0; index < 2 * lead_count; ++index) {
+  for (uint64_t index = 0; index < 10 * lead_count; ++index) {
     last_page = supply.take_page().data();
   }
   const auto deadline = std::chrono::steady_clock::now() + 60s;
@@ -31,6 +31,17 @@ TEST(HugePageSupply, TouchesABoundedNumberOfPagesAheadOfTheirUse) {
     std::this_thread::sleep_for(1ms);
   }
   EXPECT_FALSE(is_resident(last_page + (lead_count + 1) * page_size));
+}
+
+TEST(HugePageSupply, UsesNoMemoryForAnUnusedFirstPageOrADiscardedRange) {
+  HugePageSupply supply(8);
+  EXPECT_FALSE(is_resident(supply.take_page().data()));
+  supply.take_page();
+  const MutableByteView page = supply.take_page();
+  std::ranges::fill(page, 1);
+  supply.discard_range(page.first(page_size / 2));
+  EXPECT_FALSE(is_resident(page.data()));
+  EXPECT_EQ(std::ranges::count(page.last(page_size / 2), 1), page_size / 2);
 }
 
 TEST(HugePageSupply, NeverTouchesAPageAfterItWasTaken) {
