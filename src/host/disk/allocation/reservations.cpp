@@ -189,9 +189,12 @@ Task<Result<BatchFill>> Reservations::fill_batch(uint32_t batch_index, GroupInde
   batch.epoch = identity.epoch;
   batch.group = (*found)->group;
   const VolumeGeometry geometry = store_.get_geometry();
-  for (std::optional<uint32_t> bit = 0;
-       batch.count < size &&
-       (bit = find_free_bit(bitmap.value, *bit, geometry.get_group_size(batch.group)));) {
+  const uint32_t group_size = geometry.get_group_size(batch.group);
+  // A refill pins its stamp block until the copies commit. The two refills of a host that allocates
+  // at its full rate therefore use different halves of the group, so that they overlap.
+  const uint32_t start = size == max_batch_size && batch_index % 2 == 1 ? group_size / 2 : 0;
+  for (std::optional<uint32_t> bit = find_free_bit(bitmap.value, start, group_size).value_or(0);
+       batch.count < size && (bit = find_free_bit(bitmap.value, *bit, group_size));) {
     bitmap.value.set(*bit);
     batch.bits[batch.count++] = *bit;
   }
