@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "host/cache/sharded_write_group.h"
-#include "host/disk/access/modification_tracker.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -110,15 +109,6 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
   }
 
   void flush(WriteGroup& group, Callback<> done) override {
-    if (early_write_count_ == 0 || is_closed_) {
-      flush_shards(group, std::move(done));
-      return;
-    }
-    early_writes_[&group].wait_for_modifications(
-        [this, &group, done = std::move(done)]() mutable { flush_shards(group, std::move(done)); });
-  }
-
-  void flush_shards(WriteGroup& group, Callback<> done) {
     const auto& group_shards = static_cast<ShardedWriteGroup&>(group).shards;
     boost::container::small_vector<size_t, 8> shards;
     for (size_t shard = 0; shard < group_shards.size(); ++shard) {
@@ -195,50 +185,7 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
     auto& sharded = static_cast<ShardedWriteGroup&>(group);
     sharded.disk.record_request(divide_round_up(data.size(), block_size));
     ShardClient& shard = get_shard(extent.shard);
-    static const std::string_view mode = std::getenv("FENCEVOL_PARTIAL_WRITES") ?: "";
-    const ByteRange range{offset, static_cast<uint32_t>(data.size())};
-    const BlockCache::ExtentContents contents = cache_.get_contents(extent.shard, extent.extent);
-    const bool needs_read =
-        !(range.get_partial_blocks() - contents.cached - contents.zero).is_empty();
-    const BlockSet blocks{extent.extent, range.get_blocks()};
-    if (needs_read && mode == "direct") {
-      shard.execute_direct(extent.extent, range, DirectWrite{{data.begin(), data.end()}},
-                           [done = std::move(done)](const Result<Bytes>& result) mutable {
-                             done(result.map([](const Bytes&) {}));
-                           });
-    } else if (needs_read && mode == "early" && early_write_count_ < 1024 &&
-               shard.get_locks().try_use(blocks, LockMode::exclusive)) {
-      write_early(sharded, shard, blocks, offset, data, std::move(done));
-    } else {
-      shard.write(sharded.get_writes(shard), extent.extent, offset, data, std::move(done));
-    }
-  }
-
-  // A prototype: acknowledges the write once it has pinned its lock, and loses it if the read
-  // fails.
-  void write_early(ShardedWriteGroup& group, ShardClient& shard, const BlockSet& blocks,
-                   uint32_t offset, ByteView data, Callback<Status> done) {
-    struct EarlyWrite {
-      Bytes data;
-      Callback<Status> done;
-      std::optional<uint64_t> generation;
-    };
-    const auto write =
-        std::make_shared<EarlyWrite>(EarlyWrite{{data.begin(), data.end()}, std::move(done)});
-    shard.write(group.get_writes(shard), blocks.extent, offset, write->data,
-                [this, &group, write](Status status) {
-                  if (write->generation) {
-                    --early_write_count_;
-                    early_writes_[&group].finish_modification(*write->generation);
-                  } else {
-                    std::exchange(write->done, nullptr)(std::move(status));
-                  }
-                });
-    if (write->done && !shard.get_locks().try_use(blocks, LockMode::exclusive)) {
-      ++early_write_count_;
-      write->generation = early_writes_[&group].start_modification();
-      write->done({});
-    }
+    shard.write(sharded.get_writes(shard), extent.extent, offset, data, std::move(done));
   }
 
   void zero(ExtentAddress extent, const BlockMask& blocks, Callback<> done) override {
@@ -355,8 +302,6 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
     }
   }
 
-  std::map<WriteGroup*, ModificationTracker> early_writes_;
-  size_t early_write_count_ = 0;
   NodeContext context_;
   HostIdentity identity_;
   ViewPointer view_;
