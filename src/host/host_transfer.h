@@ -26,6 +26,14 @@ struct TransferRead {
   uint32_t length = 0;
 };
 
+// Reads the range, and returns its compute_transfer_digest().
+struct TransferDigest {
+  using Response = uint64_t;
+  uint64_t offset = 0;
+  uint32_t length = 0;
+  uint64_t key = 0;
+};
+
 // As DiskHandle::verify_stored_range().
 struct TransferVerify {
   using Response = std::monostate;
@@ -76,7 +84,8 @@ struct TransferClose {
 struct TransferRequest {
   uint64_t id = 0;
   std::variant<TransferOpen, TransferRead, TransferWrite, TransferFlush, TransferAllocation,
-               TransferClose, TransferWriteRevision, TransferVerify, TransferZero, TransferChanges>
+               TransferClose, TransferWriteRevision, TransferVerify, TransferZero, TransferChanges,
+               TransferDigest>
       command;
 };
 
@@ -87,5 +96,9 @@ struct TransferReply {
   uint64_t id = 0;
   Result<TransferResult> result;
 };
+
+// `data` belongs at `offset`, a multiple of block_size. The sum over a disk depends neither on the
+// size or the order of its pieces, nor on whether its holes are among them.
+uint64_t compute_transfer_digest(uint64_t offset, ByteView data, uint64_t key);
 
 }  // namespace fencevol

@@ -140,6 +140,15 @@ class HostTransferService::Session {
     co_return status.map([&] { return TransferResult(std::move(data)); });
   }
 
+  Answer run_command(TransferDigest range) {
+    const Result<TransferResult> data =
+        co_await run_command(TransferRead{range.offset, range.length});
+    co_return data.map([&](const TransferResult& bytes) {
+      return TransferResult(
+          compute_transfer_digest(range.offset, std::get<Bytes>(bytes), range.key));
+    });
+  }
+
   Answer run_command(TransferVerify range) {
     Status status = check_range(range.offset, range.length);
     if (status) {

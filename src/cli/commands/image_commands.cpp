@@ -1,6 +1,5 @@
 #include "cli/commands/image_commands.h"
 
-#include "base/checksum.h"
 #include "base/units.h"
 #include "cli/commands/disk_commands.h"
 #include "cli/commands/disk_transfer.h"
@@ -124,14 +123,6 @@ class Transfer : public DiskTransfer {
     is_verifying_ = is_verifying;
   }
 
-  // The sum depends neither on the order of the pieces nor on whether holes are read.
-  void add_to_digest(uint64_t offset, ByteView data, const std::vector<ImageRange>& nonzero_runs) {
-    for (const ImageRange& run : nonzero_runs) {
-      digest_ += compute_keyed_checksum(data.subspan(run.offset, run.length),
-                                        digest_key_ + offset + run.offset);
-    }
-  }
-
   // Sets digest_, and writes the data to the disk unless `is_verifying` is set.
   Task<Status> read_image(const SourceImage& image, bool is_verifying) {
     start_pass(is_verifying);
@@ -179,7 +170,7 @@ class Transfer : public DiskTransfer {
       co_return forward_error(data);
     }
     const std::vector<ImageRange> runs = find_nonzero_runs(*data);
-    add_to_digest(piece.offset, *data, runs);
+    digest_ += compute_transfer_digest(piece.offset, *data, digest_key_);
     if (is_verifying_) {
       co_return co_await keep_session_alive();
     }
@@ -208,18 +199,27 @@ class Transfer : public DiskTransfer {
   }
 
   Task<Status> export_piece(const DestinationImage* image, ImageRange piece) {
-    const Result<Bytes> data = co_await client_.run_command(
-        TransferRead{piece.offset, static_cast<uint32_t>(piece.length)});
+    const auto length = static_cast<uint32_t>(piece.length);
+    Result<Bytes> data;
+    Result<uint64_t> digest;
+    if (image == nullptr) {
+      digest = co_await client_.run_command(TransferDigest{piece.offset, length, digest_key_});
+    } else {
+      data = co_await client_.run_command(TransferRead{piece.offset, length});
+      digest = data.map([&](const Bytes& bytes) {
+        return compute_transfer_digest(piece.offset, bytes, digest_key_);
+      });
+    }
     if (Status status = check_interruption(); !status) {
       co_return status;
     }
-    if (!data && is_read_failure(data.error())) {
-      co_return co_await salvage_piece(image, piece, data.error());
+    if (!digest && is_read_failure(digest.error())) {
+      co_return co_await salvage_piece(image, piece, digest.error());
     }
-    if (!data) {
-      co_return forward_error(data);
+    if (!digest) {
+      co_return forward_error(digest);
     }
-    add_to_digest(piece.offset, *data, find_nonzero_runs(*data));
+    digest_ += *digest;
     if (image == nullptr) {
       co_return {};
     }
