@@ -13,7 +13,8 @@
 
 namespace fencevol {
 
-HugePageSupply::HugePageSupply(uint64_t page_count) : page_count_(page_count) {
+HugePageSupply::HugePageSupply(uint64_t page_count, uint64_t max_lead_count)
+    : page_count_(page_count), max_lead_count_(max_lead_count) {
   const size_t size = (page_count + 1) * page_size;
   const std::scoped_lock lock(mapping_mutex);
   void* address = ::mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -72,8 +73,8 @@ void HugePageSupply::touch_pages() {
   std::unique_lock lock(mutex_);
   while (touched_count_ < page_count_) {
     has_changed_.wait(lock, [this] {
-      const uint64_t lead_count = std::min(divide_round_up(taken_count_, 8), max_lead_count);
-      return is_stopping_ || touched_count_ < taken_count_ + lead_count;
+      return is_stopping_ ||
+             touched_count_ < taken_count_ + std::min(taken_count_, max_lead_count_);
     });
     if (is_stopping_) {
       return;

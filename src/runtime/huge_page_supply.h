@@ -16,13 +16,13 @@ namespace fencevol {
 class HugePageSupply {
  public:
   static constexpr size_t page_size = 2 * mebibyte;
-  static constexpr uint64_t max_lead_count = 4;
   // The first pages consist of small ones, so a supply that is hardly used takes little memory and
   // no thread.
   static constexpr uint64_t untouched_count = 2;
 
   // Reserves addresses for `page_count` consecutive pages, which count against no overcommit limit.
-  explicit HugePageSupply(uint64_t page_count);
+  // The thread stays at most `max_lead_count` pages ahead.
+  explicit HugePageSupply(uint64_t page_count, uint64_t max_lead_count = 4);
   ~HugePageSupply();
 
   // Requires that fewer than `page_count` have been taken. Waits if the thread has fallen behind.
@@ -38,6 +38,7 @@ class HugePageSupply {
   void touch_pages();
 
   const uint64_t page_count_;
+  const uint64_t max_lead_count_;
   MutableByteView mapping_;
   uint8_t* first_page_ = nullptr;
   std::mutex mutex_;

@@ -20,7 +20,7 @@ class BlockPool {
  public:
   // The pool's memory grows with the buffers that it has handed out.
   explicit BlockPool(uint64_t capacity)
-      : pages_(divide_round_up(capacity, HugePageSupply::page_size)) {}
+      : pages_(divide_round_up(capacity, HugePageSupply::page_size), /*max_lead_count=*/1) {}
 
   // The buffer's bytes are unspecified.
   BlockBuffer allocate_buffer();

@@ -19,10 +19,10 @@ bool is_resident(uint8_t* address) {
 }
 
 TEST(HugePageSupply, TouchesABoundedNumberOfPagesAheadOfTheirUse) {
-  constexpr uint64_t lead_count = HugePageSupply::max_lead_count;
-  HugePageSupply supply(16 * lead_count);
+  constexpr uint64_t lead_count = 4;
+  HugePageSupply supply(4 * lead_count, lead_count);
   uint8_t* last_page = nullptr;
-  for (uint64_t index = 0; index < 10 * lead_count; ++index) {
+  for (uint64_t index = 0; index < 2 * lead_count; ++index) {
     last_page = supply.take_page().data();
   }
   const auto deadline = std::chrono::steady_clock::now() + 60s;
