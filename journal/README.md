@@ -59,6 +59,7 @@ are history; [docs/](../docs/) describes the present.
 - [plain-export-names](plain-export-names.md): Refusals in place of guesses, the wait for a connected writer, and lock tokens
 - [no-hole](no-hole.md): What write-zeroes with `NO_HOLE` reserves
 - [nbd-memory](nbd-memory.md): Bounding the memory of NBD clients
+- [host-data-path](host-data-path.md): A host's CPU time for each request, prefetch, and partial writes
 - [host-memory](host-memory.md): A host's memory beyond its cache
 - [hosts-in-several-pairs](hosts-in-several-pairs.md): Routing, memberships, unique names and memory on a host with several pairs
 - [reconnect-backoff](reconnect-backoff.md): One exponential backoff, and a failover with 256 hosts

@@ -27,6 +27,7 @@ peer to serve without it, so it still fails; with the step added, the reviewer, 
 
 **Fix.** A host remembers the last 64 extents of a shard whose read-ahead failed, and starts none there. The first such read still waits.
 
-**Cost.** Those extents have no read-ahead, even once they are repaired.
+**Cost.** Those extents have no read-ahead, even once they are repaired. The later [prefetch](../host-data-path.md) needs no such list,
+because a stream requests each piece once.
 
 **Test.** `test_corrupt_block_is_not_read_again_for_each_other_block`.
