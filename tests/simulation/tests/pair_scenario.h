@@ -9,6 +9,15 @@
 
 namespace fencevol {
 
+// A host joins a pair at its first request for it.
+inline void join_all_hosts(SimulatedCluster& cluster, PairIndex pair) {
+  for (const NodeConfig& host : cluster.get_config().hosts) {
+    cluster.get_simulator().run_for(1ms);
+    ASSERT_TRUE(cluster.get_simulator().run_task(
+        call_host(cluster.get_controller_loop(), host.address, ListDisksRequest{}, 30s, pair)));
+  }
+}
+
 class PairScenario : public testing::Test {
  protected:
   static constexpr size_t pair_count = 3;
@@ -21,12 +30,7 @@ class PairScenario : public testing::Test {
   // Every host joins every pair.
   void SetUp() override {
     for (size_t pair = 0; pair < pair_count; ++pair) {
-      for (const NodeConfig& host : cluster.get_config().hosts) {
-        simulator.run_for(1ms);
-        ASSERT_TRUE(
-            simulator.run_task(call_host(cluster.get_controller_loop(), host.address,
-                                         ListDisksRequest{}, 30s, static_cast<PairIndex>(pair))));
-      }
+      ASSERT_NO_FATAL_FAILURE(join_all_hosts(cluster, static_cast<PairIndex>(pair)));
       run_step(cluster.get_pair(pair).wait_until_healthy(30s));
     }
   }

@@ -7,6 +7,7 @@
 #include "simulation/final_checks.h"
 #include "simulation/seed_run.h"
 #include "simulation/simulator/environment.h"
+#include "simulation/tests/pair_scenario.h"
 
 namespace fencevol {
 namespace {
@@ -53,6 +54,7 @@ class Spares : public testing::TestWithParam<uint64_t> {
 
   void SetUp() override {
     for (size_t pair = 0; pair < pair_count; ++pair) {
+      ASSERT_NO_FATAL_FAILURE(join_all_hosts(cluster, static_cast<PairIndex>(pair)));
       run_step(cluster.get_pair(pair).wait_until_healthy(30s));
       run_step(workloads.emplace_back(cluster.get_pair(pair), false).start_clients());
     }
