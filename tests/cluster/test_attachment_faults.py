@@ -199,6 +199,15 @@ def test_attachment_of_a_lost_token_does_not_resume(cluster, is_shared):
     wait_until(lambda: cluster.try_cli("disk", "delete", disk).returncode == 0, "the disk is free")
 
 
+def test_clean_stop_writes_a_deleted_runtime_directory_again(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    export = f"/{attach_disks(host, disk)}/{disk}"
+    run_qemu_io(host, export, "write -P 1 0 4k")
+    shutil.rmtree(cluster.get_runtime_directory(host))
+    host.restart_process()
+    run_qemu_io(host, export, "read -P 1 0 4k", "write 0 4k")
+
+
 def test_attach_that_times_out_undoes_itself(cluster):
     host, disk = cluster.hosts[0], cluster.create_disk()
     for target in cluster.targets:

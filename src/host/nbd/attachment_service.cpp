@@ -88,6 +88,11 @@ Status AttachmentService::load_tokens() {
   return {};
 }
 
+void AttachmentService::shut_down() {
+  move_tasks_.reset();
+  save_tokens();
+}
+
 void AttachmentService::save_tokens() {
   TokenSnapshot snapshot{context_.cluster.cluster_id, context_.node.name, tokens_};
   for (const ClientToken token : unconfirmed_tokens_) {

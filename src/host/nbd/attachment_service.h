@@ -23,6 +23,8 @@ class AttachmentService {
 
   // Reads the file in the runtime directory. If it is lost, every earlier token is unknown.
   Status load_tokens();
+  // Leaves undecided moves to the next process, and writes the file again in case it was deleted.
+  void shut_down();
   bool has_attachment(const AttachmentKey& key) const;
   // Requires that `name` has a client.
   Task<Result<AttachmentRoute>> route_export(ExportName name);
@@ -42,8 +44,6 @@ class AttachmentService {
   void finish_move(const AttachmentKey& key, bool has_moved);
   // Calls finish_move() once a search has found the disk, and removes the other pair's record.
   void decide_move(AttachmentKey key);
-  // For a clean stop. The next process decides them.
-  void cancel_move_decisions() { move_tasks_.reset(); }
 
  private:
   using Predicate = std::function<bool()>;

@@ -102,7 +102,7 @@ void Server::on_pair_fence_end(PairServer& pair) {
 
 void Server::shut_down(Callback<> done) {
   listener_.reset();
-  state_.attachments.cancel_move_decisions();
+  state_.attachments.shut_down();
   on_shutdown_finished_ = std::move(done);
   const LockHolders holders = list_lock_holders();
   for (const auto& pair : state_.router.list_pairs()) {
