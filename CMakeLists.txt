@@ -45,6 +45,8 @@ include(cmake/modules.cmake)
 # A module depends only on modules above it.
 add_module(base fmt::fmt spdlog::spdlog tl::expected absl::any_invocable absl::btree absl::strings Boost::headers
            PkgConfig::isal PkgConfig::xxhash tomlplusplus::tomlplusplus)
+set_source_files_properties(src/base/release.cpp PROPERTIES COMPILE_DEFINITIONS
+                            FENCEVOL_VERSION="${PROJECT_VERSION}")
 add_module(runtime fencevol_base PkgConfig::blkid PkgConfig::uring OpenSSL::SSL Threads::Threads
            ${ipsec_mb_library})
 add_module_directories(runtime loop net file)

@@ -25,6 +25,7 @@ add_subdirectory(lint)
 if(FENCEVOL_SANITIZERS MATCHES address)
   add_subdirectory(fuzz)
 endif()
+add_subdirectory(next_release)
 add_subdirectory(simulation)
 
 target_compile_definitions(base_test PRIVATE FENCEVOL_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

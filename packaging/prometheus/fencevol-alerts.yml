@@ -141,6 +141,22 @@ groups:
         annotations:
           summary: '{{ $labels.node }} has repaired corrupt blocks. Its disk may be failing.'
 
+      - alert: FencevolMixedReleases
+        expr: >
+          count by (cluster_id, release) (fencevol_node_info)
+            and on (cluster_id) count by (cluster_id) (count by (cluster_id, release) (fencevol_node_info)) > 1
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} nodes run release {{ $labels.release }}, and others do not. `fencevol status` lists them.'
+
+      - alert: FencevolUpgradeNotFinalized
+        expr: max by (cluster_id) (max_over_time(fencevol_cluster_upgrade_pending[5m])) > 0
+        for: 7d
+        labels: {severity: warning}
+        annotations:
+          summary: An upgrade is not finalized. Run `fencevol upgrade finalize`, or go back.
+
       - alert: FencevolStatusWarning
         expr: max by (cluster_id) (fencevol_cluster_warnings) > 0
         for: 5m

@@ -5,7 +5,6 @@ add_module_directories(cli commands local_cluster metrics)
 
 file(GLOB sources CONFIGURE_DEPENDS program/*.cpp)
 add_executable(fencevol ${sources})
-target_compile_definitions(fencevol PRIVATE FENCEVOL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(fencevol fencevol_cli CLI11::CLI11)
 # For map_text_with_huge_pages().
 target_link_options(fencevol PRIVATE LINKER:-z,max-page-size=0x200000,-z,separate-code)

@@ -5,7 +5,7 @@
 #include <string>
 #include <variant>
 
-#include "base/wire_version.h"
+#include "base/release.h"
 #include "cluster/floors.h"
 #include "cluster/reports.h"
 #include "cluster/view_update.h"
@@ -84,7 +84,7 @@ struct Heartbeat {
   uint32_t unreachable_monitors = 0;
   bool is_urgent = false;  // Carries a new request, so the leader acts on it at once.
   std::variant<HostHeartbeat, TargetHeartbeat> member;
-  WireVersion newest_wire_version = max_wire_version;
+  Release release = get_own_release();
 };
 
 struct HeartbeatAcknowledgement {

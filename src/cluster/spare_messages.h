@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/release.h"
 #include "cluster/view.h"
 #include "runtime/event_log.h"
 
@@ -28,6 +29,7 @@ struct SpareOffer {
   uint64_t data_capacity_bytes = 0;
   std::string problem;  // Why the spare can replace no target; usually empty.
   std::optional<SpareClaim> claim;
+  Release release = get_own_release();
 };
 
 struct SpareAssignment {

@@ -98,6 +98,14 @@ Status HeartbeatServer::validate_heartbeat(const Heartbeat& heartbeat) {
                       "target name or address has {} bytes; expected at most {}", size,
                       max_name_size);
   }
+  if (const WireVersion level = observer_.get_accepted_view().wire_level;
+      heartbeat.release.newest_wire_version < level) {
+    const std::string name =
+        std::visit([](const auto& member) { return member.name; }, heartbeat.member);
+    const std::string conflict = describe_old_release(name, heartbeat.release, level);
+    conflicts_.record_conflict(name, conflict, context_.loop.get_time());
+    return make_error(ErrorCode::busy, "{}", conflict);
+  }
   return check_target_identity(heartbeat);
 }
 

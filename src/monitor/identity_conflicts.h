@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/release.h"
 #include "base/time.h"
 #include "cluster/view.h"
 
@@ -29,6 +30,14 @@ inline std::string describe_replaced_target(std::string_view name, std::string_v
 
 inline std::string describe_process_conflict(std::string_view name) {
   return fmt::format("a second process named {} is refused while the first one runs", name);
+}
+
+inline std::string describe_old_release(std::string_view name, const Release& release,
+                                        WireVersion wire_level) {
+  return fmt::format(
+      "{} is refused: its release {} supports wire versions up to {}, and the upgrade to {} is "
+      "finalized; install the newer release",
+      name, release.name.substr(0, max_name_size), release.newest_wire_version, wire_level);
 }
 
 class IdentityConflicts {

@@ -51,6 +51,14 @@ HostDemand get_host_demand(const View& view, PairIndex pair) {
              : HostDemand::none;
 }
 
+Status check_own_release(const NodeContext& context, const View& view) {
+  if (view.wire_level > get_own_release().newest_wire_version) {
+    return make_error(ErrorCode::invalid_argument, "{}",
+                      describe_old_release(context.node.name, get_own_release(), view.wire_level));
+  }
+  return {};
+}
+
 }  // namespace
 
 Task<Status> Monitor::format(NodeContext context) {
@@ -76,7 +84,8 @@ Task<Result<std::unique_ptr<Monitor>>> Monitor::start(NodeContext context) {
   }
   std::unique_ptr<Monitor> monitor(
       new Monitor(context, *identity, std::move(file), std::move(*loaded)));
-  const Status status = monitor->server_.listen()
+  const Status status = check_own_release(context, monitor->get_accepted_view())
+                            .and_then([&] { return monitor->server_.listen(); })
                             .and_then([&] { return monitor->links_.listen(); })
                             .and_then([&] { return monitor->locator_.listen(); })
                             .and_then([&] { return monitor->floors_.listen(); });
@@ -155,6 +164,10 @@ const View& Monitor::get_view() const {
 const std::string& Monitor::get_observed_address(MonitorId monitor) const {
   return monitor == get_id() ? context_.node.address
                              : peers_.at(to_integer(monitor)).observed_address;
+}
+
+const Release& Monitor::get_release(MonitorId monitor) const {
+  return monitor == get_id() ? get_own_release() : peers_.at(to_integer(monitor)).release;
 }
 
 std::string Monitor::describe_wait() const {
@@ -313,7 +326,14 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
     return;
   }
   auto& state = std::get<PeerState>(payload);
+  if (const WireVersion level = get_accepted_view().wire_level;
+      state.release.newest_wire_version < level) {
+    const std::string& name = context_.cluster.monitors[to_integer(peer)].name;
+    conflicts_.record_conflict(name, describe_old_release(name, state.release, level), now);
+    return;
+  }
   PeerRecord& record = peers_[to_integer(peer)];
+  record.release = std::move(state.release);
   // The answer to a first status may carry a view.
   if (!std::exchange(record.is_heard, true)) {
     record.sent_status.reset();
@@ -395,6 +415,10 @@ void Monitor::schedule_step(bool is_policy_due) {
 
 void Monitor::run_step() {
   const TimePoint now = context_.loop.get_time();
+  if (const Status status = check_own_release(context_, get_accepted_view()); !status) {
+    context_.runtime.exit_with_error(status.error());
+    return;
+  }
   if (consensus_.discard_abandoned_state()) {
     has_discarded_state_ = true;
     floors_.discard_floors();

@@ -60,6 +60,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   std::optional<TargetId> find_target_with_pending_report(const Evidence& evidence);
   // Where `monitor` was last heard. See PeerRecord::observed_address.
   const std::string& get_observed_address(MonitorId monitor) const;
+  // Unknown unless `monitor` is connected.
+  const Release& get_release(MonitorId monitor) const;
   // What a monitor that is not current waits for.
   std::string describe_wait() const;
 
@@ -86,6 +88,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
     bool is_heard = false;                       // On the current connection.
     // Like the peer's report, it outlasts a connection that ends during a recovery.
     std::string observed_address;
+    Release release;
   };
 
   struct RequestedTargets {

@@ -499,6 +499,12 @@ Task<Result<std::vector<std::string>>> set_host_hold(
                         accepts_outage);
 }
 
+Task<Result<std::vector<std::string>>> raise_wire_level(EventLoop& loop,
+                                                        const ClusterConfig& cluster,
+                                                        WireVersion level, Duration timeout) {
+  return request_change(loop, cluster, WireLevelChange{level}, timeout);
+}
+
 Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::string monitor_name,
                            OverrideCallbacks callbacks) {
   const Result<const NodeConfig*> monitor = find_node(cluster, NodeRole::monitor, monitor_name);

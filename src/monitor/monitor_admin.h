@@ -34,6 +34,7 @@ struct MonitorStatus {
   uint64_t term = 0;
   uint64_t view_version = 0;
   std::string waiting_reason;
+  Release release;  // Unknown if it is down.
 };
 
 struct HostStatus {
@@ -43,6 +44,7 @@ struct HostStatus {
   bool has_lease = false;
   Duration silence{};  // Since the last heartbeat.
   HostReport report;   // The last one of the current epoch; empty if there is none.
+  Release release;     // Of the process in its entry; unknown if that has not been heard.
 };
 
 struct TargetStatus {
@@ -53,6 +55,7 @@ struct TargetStatus {
   Duration silence{};
   std::vector<ShardReport> shards;  // The last reports; empty if there are none.
   StoreReport store;
+  Release release;  // Unknown unless `is_up`.
 };
 
 struct ShardStatus {
@@ -86,7 +89,7 @@ struct GetClusterStatus {};
 // Response: the events that this monitor recorded. View changes are recorded by the leader. The
 // kinds are "joined", "stopped", "fencing", "fenced", "primary_start", "failover", "exclusion",
 // "in_sync", "hand_over", "override", "configuration", "drain", "undrain", "store_lost", "hold",
-// "unfence", "replacement", "slow", "recovered", "leader" and "monitor_recovery".
+// "unfence", "replacement", "slow", "recovered", "upgrade", "leader" and "monitor_recovery".
 struct GetMonitorEvents {};
 
 // To the leader. Response: FenceOutcome, once the view has ended `host.epoch`. Fails with
@@ -163,7 +166,13 @@ struct DrainChange {
 // Only increments operator_revision. Its sender alone knows that it has committed the new value.
 struct RevisionChange {};
 
-using OperatorChange = std::variant<ConfigChange, DrainChange, HoldChange, RevisionChange>;
+// See decide_finalization().
+struct WireLevelChange {
+  WireVersion level = 0;
+};
+
+using OperatorChange =
+    std::variant<ConfigChange, DrainChange, HoldChange, RevisionChange, WireLevelChange>;
 
 // To the leader. Response: a description of each change, once the view is committed.
 struct ReconfigureRequest {
@@ -234,6 +243,10 @@ Task<Result<std::vector<std::string>>> set_target_drained(EventLoop& loop,
 Task<Result<std::vector<std::string>>> set_host_hold(
     EventLoop& loop, const ClusterConfig& cluster, HoldChange change, Duration timeout,
     std::function<Task<Status>()> check_precondition = {}, bool accepts_outage = false);
+// Fails unless every node of the pair supports `level`.
+Task<Result<std::vector<std::string>>> raise_wire_level(EventLoop& loop,
+                                                        const ClusterConfig& cluster,
+                                                        WireVersion level, Duration timeout);
 
 struct OverrideCallbacks {
   // Once it returns true, the task ends as soon as no request can still take effect.

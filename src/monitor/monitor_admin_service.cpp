@@ -4,6 +4,7 @@
 #include "monitor/policy/name_filter_rules.h"
 #include "monitor/policy/spare_rules.h"
 #include "monitor/policy/view_proof.h"
+#include "monitor/upgrade.h"
 
 namespace fencevol {
 namespace {
@@ -391,6 +392,11 @@ class RequestHandler {
 
   Result<Decision> decide_change(const HoldChange& change) {
     return decide_hold(monitor_->get_view(), change);
+  }
+
+  Result<Decision> decide_change(WireLevelChange change) {
+    return decide_finalization(monitor_->get_view(), make_cluster_status(context_, *monitor_),
+                               change.level);
   }
 
   Result<Decision> decide_change(RevisionChange /*change*/) {

@@ -20,6 +20,7 @@ MonitorStatus describe_monitor(const NodeContext& context, const Monitor& monito
   if (consensus == nullptr) {
     return status;
   }
+  status.release = monitor.get_release(id);
   status.term = consensus->term;
   status.view_version = consensus->accepted.version;
   if (consensus->condition != DiskCondition::current) {
@@ -48,6 +49,9 @@ HostStatus describe_host(const Monitor& monitor, const Evidence& evidence, size_
                     .state = entry.state,
                     .epoch = entry.epoch,
                     .silence = get_silence(monitor, host, evidence.now)};
+  if (host.heartbeat != nullptr) {
+    status.release = host.heartbeat->release;
+  }
   const HostHeartbeat* heartbeat = host.find_heartbeat();
   if (heartbeat != nullptr && heartbeat->identity && heartbeat->identity->epoch == entry.epoch) {
     status.has_lease = host.has_lease();
@@ -80,6 +84,7 @@ TargetStatus describe_target(const Monitor& monitor, const Evidence& evidence, T
                       .shards = {target.get_reports().begin(), target.get_reports().end()}};
   if (const StoreReport* store = target.find_store_report()) {
     status.store = *store;
+    status.release = target.heartbeat->release;
   }
   if (view.get_target(id).is_drained) {
     status.state = view.is_in_any_sync_set(id) ? TargetState::draining : TargetState::drained;

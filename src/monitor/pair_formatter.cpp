@@ -14,6 +14,7 @@ View make_first_view(const ClusterConfig& pair_config, const View& first_pair_vi
   for (size_t index = 0; index < view.monitors.size(); ++index) {
     view.monitors[index].address = first_pair_view.monitors.at(index).address;
   }
+  view.wire_level = first_pair_view.wire_level;
   for (const HostEntry& host : first_pair_view.hosts) {
     if (host.is_held) {
       view.hosts.push_back(

@@ -16,7 +16,7 @@ struct PeerState {
   ConsensusMessage consensus;
   Observation observation;
   std::vector<std::string> conflicts;  // For `status`: the leader cannot see a duplicate of itself.
-  WireVersion newest_wire_version = max_wire_version;
+  Release release = get_own_release();
 };
 
 // A Heartbeat is relayed for a member that does not reach the receiver.

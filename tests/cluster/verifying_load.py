@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Iterator
 
+from attachments import attach_export, get_token, run_on_host
 from clients import QemuClient, run_qemu_io
 from harness import DEFAULT_TIMEOUT, MIB, Cluster, Node, wait_until
 
@@ -17,12 +18,13 @@ EXTENT_COUNT = 16
 class Writer:
     """Overwrites one block in each extent of its own disk."""
 
-    def __init__(self, host: Node, disk: str) -> None:
+    def __init__(self, host: Node, disk: str, uses_attachment: bool = False) -> None:
         self.disk = disk
+        self.export = attach_export(host, disk) if uses_attachment else disk
         self.saved_patterns: dict[int, int] = {}
         self.write_count = 0
         self.longest_write_time = 0.0
-        self.client = QemuClient(host, disk, reconnect_delay=DEFAULT_TIMEOUT)
+        self.client = QemuClient(host, self.export, reconnect_delay=DEFAULT_TIMEOUT)
 
     def write_until_stopped(self, stop_event: threading.Event) -> None:
         generator = random.Random(self.disk)
@@ -72,10 +74,17 @@ class VerifyingLoad:
 
 
 @contextlib.contextmanager
-def run_load(cluster: Cluster, removed_hosts: tuple[str, ...] = ()) -> Iterator[VerifyingLoad]:
-    """Runs a writer on each host. On exit, verifies the data and that no host was fenced."""
+def run_load(
+    cluster: Cluster, removed_hosts: tuple[str, ...] = (), uses_attachments: bool = False
+) -> Iterator[VerifyingLoad]:
+    """Runs a writer on each host. On exit, verifies the data and that no host was fenced.
+
+    With `uses_attachments`, the writers survive a crash of their host, whose restart fences it.
+    """
     hosts = cluster.hosts
-    writers = [Writer(host, cluster.create_disk(EXTENT_COUNT * MIB)) for host in hosts]
+    writers = [
+        Writer(host, cluster.create_disk(EXTENT_COUNT * MIB), uses_attachments) for host in hosts
+    ]
     stop_event = threading.Event()
     with concurrent.futures.ThreadPoolExecutor(len(writers)) as executor:
         load = VerifyingLoad(
@@ -92,9 +101,11 @@ def run_load(cluster: Cluster, removed_hosts: tuple[str, ...] = ()) -> Iterator[
         finally:
             stop_event.set()
     load.count_writes()
+    for writer, host in zip(writers, hosts) if uses_attachments else ():
+        run_on_host(host, "detach", get_token(writer.export))
     for writer, other_host in zip(writers, hosts[1:] + hosts[:1]):
         writer.verify_disk(other_host)
     cluster.run_cli("wait")
     cluster.run_cli("check")
     fenced_names = tuple(event["subject"] for event in cluster.list_events("fencing"))
-    assert fenced_names == removed_hosts
+    assert uses_attachments or fenced_names == removed_hosts

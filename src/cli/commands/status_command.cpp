@@ -10,6 +10,7 @@
 #include "cli/pair_set.h"
 #include "monitor/cluster_health.h"
 #include "monitor/monitor_admin.h"
+#include "monitor/upgrade.h"
 #include "protocol/stamp_table.h"
 
 namespace fencevol {
@@ -72,6 +73,7 @@ Json convert_target(const View& view, const TargetStatus& target) {
       target.shards, [](const ShardReport& report) { return !report.waiting_reason.empty(); });
   Json entry{{"name", target.name},
              {"state", get_state_name(target.state)},
+             {"release", target.release.name},
              {"has_lease", target.has_lease},
              {"silence_ms", target.silence / 1ms},
              {"waiting_reason",
@@ -101,6 +103,7 @@ Json convert_host(const HostStatus& host, const HostEntry& entry) {
   }
   return {{"name", host.name},
           {"state", get_state_name(host.state)},
+          {"release", host.release.name},
           {"is_held", entry.is_held},
           {"epoch", host.epoch},
           {"has_lease", host.has_lease},
@@ -155,6 +158,7 @@ Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
               {"epoch_floor", status.view.epoch_floor},
               {"volume_size", status.view.volume_size},
               {"wire_level", status.view.wire_level},
+              {"newest_wire_version", find_newest_wire_version(status)},
               {"min_copies", status.view.min_copies},
               {"warnings", list_warnings(cluster, status)},
               {"monitors", Json::array()},
@@ -164,6 +168,7 @@ Json convert_status(const ClusterConfig& cluster, const ClusterStatus& status) {
   for (const MonitorStatus& monitor : status.monitors) {
     output["monitors"].push_back({{"name", monitor.name},
                                   {"state", get_state_name(monitor.state)},
+                                  {"release", monitor.release.name},
                                   {"term", monitor.term},
                                   {"view_version", monitor.view_version},
                                   {"waiting_reason", monitor.waiting_reason}});
@@ -194,7 +199,7 @@ void merge_host(Json& total, const Json& host) {
   };
   if (get_rank(host) < get_rank(total) ||
       (get_rank(host) == get_rank(total) && !host["has_lease"].get<bool>())) {
-    for (const char* key : {"state", "has_lease", "silence_ms"}) {
+    for (const char* key : {"state", "release", "has_lease", "silence_ms"}) {
       total[key] = host[key];
     }
   }
@@ -230,8 +235,10 @@ Json convert_spares(const ClusterConfig& cluster, const std::vector<ClusterStatu
   for (const NodeConfig& spare : cluster.spares) {
     states[spare.name] = {"down", ""};
   }
+  std::map<std::string, std::string> releases;
   for (const ClusterStatus& status : statuses) {
     for (const SpareOffer& spare : status.spares) {
+      releases[spare.name] = spare.release.name;
       states[spare.name] = {spare.problem.empty() ? "ready" : "unusable", spare.problem};
     }
   }
@@ -249,7 +256,10 @@ Json convert_spares(const ClusterConfig& cluster, const std::vector<ClusterStatu
   }
   Json spares = Json::array();
   for (const auto& [name, state] : states) {
-    spares.push_back({{"name", name}, {"state", state.first}, {"problem", state.second}});
+    spares.push_back({{"name", name},
+                      {"state", state.first},
+                      {"release", releases[name]},
+                      {"problem", state.second}});
   }
   return spares;
 }
@@ -325,12 +335,18 @@ void print_status_text(const Json& status) {
              status["quorum"].get<bool>() ? "quorum" : "NO QUORUM (last known state)",
              status["view_version"].dump(), format_size(status["volume_size"].get<uint64_t>()),
              status["min_copies"].dump());
+  if (std::ranges::any_of(status["pairs"], [](const Json& pair) {
+        return pair["newest_wire_version"] != pair["wire_level"];
+      })) {
+    fmt::print("an upgrade is in progress; `fencevol upgrade finalize` ends it\n");
+  }
   for (const Json& warning : status["warnings"]) {
     fmt::print("warning: {}\n", warning.get<std::string>());
   }
   const Column state{"STATE", "state"};
   const Column lease{"LEASE", "has_lease"};
   const Column epoch{"EPOCH", "epoch"};
+  const Column release{"RELEASE", "release"};
   const Column reason{"WAITING", "waiting_reason"};
   const bool shows_pair = status["pairs"].size() > 1;
   if (shows_pair) {
@@ -341,8 +357,9 @@ void print_status_text(const Json& status) {
                    {"TARGETS", "targets"}},
                   shows_pair);
   }
-  print_section(status["monitors"],
-                {{"MONITOR", "name"}, state, {"TERM", "term"}, {"VIEW", "view_version"}, reason});
+  print_section(
+      status["monitors"],
+      {{"MONITOR", "name"}, state, {"TERM", "term"}, {"VIEW", "view_version"}, release, reason});
   print_section(status["targets"],
                 {{"TARGET", "name"},
                  state,
@@ -352,9 +369,10 @@ void print_status_text(const Json& status) {
                  {"UNCOMMITTED", "uncommitted_bytes"},
                  {"RESYNCED", "resync_copied_bytes"},
                  {"TO RESYNC", "resync_remaining_bytes"},
+                 release,
                  reason},
                 shows_pair);
-  print_section(status["spares"], {{"SPARE", "name"}, state, {"PROBLEM", "problem"}});
+  print_section(status["spares"], {{"SPARE", "name"}, state, release, {"PROBLEM", "problem"}});
   print_section(status["shards"],
                 {{"SHARD", "shard"},
                  epoch,
@@ -372,6 +390,7 @@ void print_status_text(const Json& status) {
                                   {"DIRTY", "dirty_bytes"},
                                   {"CACHED", "cached_bytes"},
                                   {"JOURNAL", "journal_pending_transactions"},
+                                  release,
                                   {"UNREACHABLE SHARDS", "unreachable_shards"}});
 }
 

@@ -11,6 +11,7 @@
 #include "cli/commands/status_command.h"
 #include "host/host_admin.h"
 #include "monitor/monitor_admin.h"
+#include "monitor/upgrade.h"
 #include "protocol/geometry.h"
 #include "target/target_admin.h"
 
@@ -142,6 +143,9 @@ void add_role_metrics(MetricSet& metrics, const ClusterStatus& status) {
   }
   metrics.add_gauge("fencevol_cluster_warnings", "Number of warnings that `status` shows.",
                     list_cluster_warnings(status).size());
+  metrics.add_gauge("fencevol_cluster_upgrade_pending",
+                    "1 if a node supports a wire version that is not finalized.",
+                    find_newest_wire_version(status) > status.view.wire_level);
   add_cluster_nodes(metrics, status);
   const auto has_store = [&](TargetId target) {
     return status.view.get_target(target).store_condition == StoreCondition::present;
@@ -282,7 +286,8 @@ std::string format_metrics(const ClusterConfig& cluster, const NodeConfig& node,
   }
   const auto add_role = [&metrics](NodeRole role, const auto* values) {
     if (values != nullptr) {
-      metrics.add_gauge("fencevol_node_info", "Always 1.", 1, {{"role", get_node_role_name(role)}});
+      metrics.add_gauge("fencevol_node_info", "Always 1.", 1,
+                        {{"role", get_node_role_name(role)}, {"release", get_own_release().name}});
       add_role_metrics(metrics, *values);
     }
   };

@@ -1,6 +1,7 @@
 #include "cli/program/command_line.h"
 
 #include "base/config_loader.h"
+#include "base/release.h"
 #include "cli/commands/application_commands.h"
 
 namespace fencevol {
@@ -40,7 +41,7 @@ void add_unescape_transforms(CLI::App& command) {
 CommandLine::CommandLine() {
   // A required or needed flag would otherwise count as given in the form --flag=false.
   application_.option_defaults()->disable_flag_override();
-  application_.set_version_flag("--version", "fencevol " FENCEVOL_VERSION);
+  application_.set_version_flag("--version", "fencevol " + get_own_release().name);
   application_.add_option("-c,--config", config_path_, "The cluster's TOML file")
       ->envname("FENCEVOL_CONFIG")
       ->type_name("FILE");

@@ -4,6 +4,7 @@
 #include "cli/commands/hold_commands.h"
 #include "cli/commands/maintenance_commands.h"
 #include "cli/commands/operation_commands.h"
+#include "cli/commands/upgrade_command.h"
 #include "cli/local_cluster/local_config.h"
 #include "cli/local_cluster/readiness.h"
 #include "cli/node_process.h"
@@ -130,6 +131,13 @@ class NodeGroup final : public CommandGroup {
         "Give the running cluster the file's volume_size, min_copies, addresses, hosts and pairs",
         [this](AdminContext context) { return apply_configuration(context); });
     add_data_loss_flag(apply, accepts_data_loss_);
+
+    CLI::App& finalize = line_.add_admin_command(
+        *line_.get_root().add_subcommand("upgrade", "Upgrade the cluster node by node"), "finalize",
+        "Enable the features of the release that every node runs; there is no way back",
+        [this](AdminContext context) { return finalize_upgrade(context, line_.get_timeout()); });
+    line_.add_timeout_option(finalize, 1min);
+    line_.add_json_outcome_flag(finalize);
 
     CLI::App& target = *line_.get_root().get_subcommand("target");
     CLI::App& drain = line_.add_admin_command(

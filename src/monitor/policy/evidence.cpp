@@ -150,6 +150,7 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
     }
     // A host that could get no lease would only make the others wait for it.
     if (host != nullptr && !host->identity && !host->is_leaving &&
+        record.heartbeat.release.newest_wire_version >= view.wire_level &&
         !is_unanswered(record.heartbeat) && registry.is_recent(record, now)) {
       evidence.joiners.push_back(&record.heartbeat);
     }

@@ -105,6 +105,9 @@ std::optional<std::string> find_spare_mismatch(const View& view, const Evidence&
   if (!spare.problem.empty()) {
     return spare.problem;
   }
+  if (spare.release.newest_wire_version < view.wire_level) {
+    return fmt::format("its release {} lacks wire version {}", spare.release.name, view.wire_level);
+  }
   for (uint32_t index = 0; index < view.targets.size(); ++index) {
     const TargetEntry& entry = view.targets[index];
     if (entry.name == spare.name || entry.address == spare.address) {

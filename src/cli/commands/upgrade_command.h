@@ -1,0 +1,10 @@
+// `fencevol upgrade finalize`; see docs/upgrades.md.
+#pragma once
+
+#include "cli/admin_client.h"
+
+namespace fencevol {
+
+Task<Status> finalize_upgrade(AdminContext context, Duration timeout);
+
+}  // namespace fencevol
