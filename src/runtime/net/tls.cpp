@@ -1,10 +1,12 @@
 #include "runtime/net/tls.h"
 
-#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <openssl/err.h>
+#include <openssl/hmac.h>
 #include <openssl/rand.h>
+#include <openssl/sha.h>
 #include <openssl/ssl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -19,6 +21,8 @@ namespace fencevol {
 namespace {
 
 constexpr size_t max_record_size = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t max_key_count = 2;
+constexpr size_t key_id_size = 8;
 constexpr std::array<uint8_t, 2> aes_128_gcm_sha256{0x13, 0x01};
 
 std::string take_openssl_error() {
@@ -39,6 +43,16 @@ std::vector<std::string> make_key_identities(std::span<const Endpoint> endpoints
   return identities;
 }
 
+// The identity is sent in the clear, so it names the key by a one-way function of it.
+std::string make_identity_suffix(ByteView secret) {
+  constexpr std::string_view label = "fencevol key id";
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  FENCEVOL_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+                      reinterpret_cast<const uint8_t*>(label.data()), label.size(), digest.data(),
+                      nullptr) != nullptr);
+  return fmt::format(" key {:02x}", fmt::join(std::span(digest).first(key_id_size), ""));
+}
+
 }  // namespace
 
 struct TlsSession::Callbacks {
@@ -46,8 +60,7 @@ struct TlsSession::Callbacks {
     return *static_cast<TlsSession*>(SSL_get_app_data(ssl));
   }
 
-  static SSL_SESSION* create_key_session(SSL* ssl) {
-    const auto& key = get_session(ssl).context_.key_;
+  static SSL_SESSION* create_key_session(SSL* ssl, ByteView key) {
     SSL_SESSION* session = SSL_SESSION_new();
     FENCEVOL_CHECK(
         session != nullptr && SSL_SESSION_set1_master_key(session, key.data(), key.size()) == 1 &&
@@ -58,18 +71,28 @@ struct TlsSession::Callbacks {
 
   static int offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** identity,
                        size_t* identity_size, SSL_SESSION** session) {
-    const std::string& offered = get_session(ssl).identities_.front();
+    const std::string& offered = get_session(ssl).offered_identity_;
     *identity = reinterpret_cast<const unsigned char*>(offered.data());
     *identity_size = offered.size();
-    *session = create_key_session(ssl);
+    *session = create_key_session(ssl, get_session(ssl).context_.keys_.front().secret);
     return 1;
   }
 
   static int find_key(SSL* ssl, const unsigned char* identity, size_t identity_size,
                       SSL_SESSION** session) {
-    const std::string_view offered(reinterpret_cast<const char*>(identity), identity_size);
+    std::string_view offered(reinterpret_cast<const char*>(identity), identity_size);
+    const std::vector<TlsContext::Key>& keys = get_session(ssl).context_.keys_;
+    // A client with one key does not name it. At each step of a rotation, it is then the first one.
+    const TlsContext::Key* selected_key = &keys.front();
+    for (const TlsContext::Key& key : keys) {
+      if (offered.ends_with(key.identity_suffix)) {
+        offered.remove_suffix(key.identity_suffix.size());
+        selected_key = &key;
+        break;
+      }
+    }
     const bool is_own_identity = std::ranges::count(get_session(ssl).identities_, offered) != 0;
-    *session = is_own_identity ? create_key_session(ssl) : nullptr;
+    *session = is_own_identity ? create_key_session(ssl, selected_key->secret) : nullptr;
     return 1;
   }
 
@@ -133,16 +156,30 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const std::string& key_file
   }
   std::unique_ptr<TlsContext> tls(new TlsContext);
   constexpr const char* byte_order_mark = "\xef\xbb\xbf";
-  const std::string digits(absl::StripAsciiWhitespace(absl::StripPrefix(*text, byte_order_mark)));
-  size_t key_size = 0;
-  if (OPENSSL_hexstr2buf_ex(tls->key_.data(), tls->key_.size(), &key_size, digits.c_str(), 0) !=
-          1 ||
-      key_size != tls->key_.size()) {
+  const std::vector<std::string> lines = absl::StrSplit(
+      absl::StripPrefix(*text, byte_order_mark), absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
+  if (lines.size() > max_key_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "key file {} has {} entries; expected at most {} keys", key_file,
+                      lines.size(), max_key_count);
+  }
+  tls->keys_.resize(lines.size());
+  bool is_valid = !lines.empty();
+  for (size_t index = 0; index < lines.size(); ++index) {
+    Key& key = tls->keys_[index];
+    size_t size = 0;
+    is_valid = is_valid &&
+               OPENSSL_hexstr2buf_ex(key.secret.data(), key.secret.size(), &size,
+                                     lines[index].c_str(), 0) == 1 &&
+               size == key.secret.size();
+    key.identity_suffix = make_identity_suffix(key.secret);
+  }
+  if (!is_valid) {
     ERR_clear_error();
     return make_error(ErrorCode::invalid_argument,
-                      "key file {} must contain {} hexadecimal digits; `fencevol key generate` "
-                      "creates one",
-                      key_file, 2 * tls->key_.size());
+                      "key file {} must contain {} hexadecimal digits on each line; `fencevol key "
+                      "generate` creates one",
+                      key_file, 2 * sizeof(Key::secret));
   }
 
   SSL_CTX* context = tls->context_ = SSL_CTX_new_ex(nullptr, load_cipher_provider(), TLS_method());
@@ -161,7 +198,9 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const std::string& key_file
 
 TlsContext::~TlsContext() {
   SSL_CTX_free(context_);
-  OPENSSL_cleanse(key_.data(), key_.size());
+  for (Key& key : keys_) {
+    OPENSSL_cleanse(key.secret.data(), key.secret.size());
+  }
 }
 
 TlsSession::TlsSession(const TlsContext& context, TlsRole role, std::span<const Endpoint> endpoints,
@@ -178,6 +217,8 @@ TlsSession::TlsSession(const TlsContext& context, TlsRole role, std::span<const 
   SSL_set_bio(session_, wire, wire);
   SSL_set_app_data(session_, this);
   if (role == TlsRole::client) {
+    offered_identity_ = identities_.front() +
+                        (context.keys_.size() > 1 ? context.keys_.front().identity_suffix : "");
     // No authority is trusted, so a server that offers a certificate instead of the key fails.
     SSL_set_verify(session_, SSL_VERIFY_PEER, nullptr);
     SSL_set_connect_state(session_);

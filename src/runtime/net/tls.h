@@ -22,7 +22,8 @@ Status generate_key_file(const std::string& path);
 // Thread-safe.
 class TlsContext {
  public:
-  // Refuses a key file that is accessible to other users than its owner and group.
+  // Refuses a key file that is accessible to other users than its owner and group. The file has
+  // one key, or two during a rotation. A client uses the first, and a server accepts both.
   static Result<std::unique_ptr<TlsContext>> load(const std::string& key_file);
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
@@ -31,9 +32,14 @@ class TlsContext {
  private:
   friend class TlsSession;
 
+  struct Key {
+    std::array<uint8_t, 32> secret{};
+    std::string identity_suffix;
+  };
+
   TlsContext() = default;
 
-  std::array<uint8_t, 32> key_{};
+  std::vector<Key> keys_;
   SSL_CTX* context_ = nullptr;
 };
 
@@ -45,9 +51,9 @@ class TlsSession {
   // RFC 8446 allows 2^24.5 records for each AES-GCM key.
   static constexpr uint64_t default_records_per_key = 1 << 23;
 
-  // The handshake succeeds only if both ends have the same key, and the client's one endpoint is
-  // among the server's `endpoints`. All nodes share the key, so without the endpoint a connection
-  // could be redirected to any node, or back to the one that opened it.
+  // The handshake succeeds only if the server has the client's key, and the client's one endpoint
+  // is among the server's `endpoints`. All nodes share the key, so without the endpoint a
+  // connection could be redirected to any node, or back to the one that opened it.
   TlsSession(const TlsContext& context, TlsRole role, std::span<const Endpoint> endpoints,
              ByteQueue& wire_output, uint64_t records_per_key = default_records_per_key);
   TlsSession(const TlsSession&) = delete;
@@ -69,6 +75,7 @@ class TlsSession {
 
   const TlsContext& context_;
   const std::vector<std::string> identities_;  // Of the pre-shared key, one for each endpoint.
+  std::string offered_identity_;               // By a client.
   const uint64_t records_per_key_;
   ByteQueue& wire_output_;
   ByteView wire_input_;

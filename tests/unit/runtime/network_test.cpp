@@ -104,6 +104,11 @@ TEST_F(NetworkTest, KeyFileMustBePrivateAndWellFormed) {
   EXPECT_FALSE(load_key(std::string(62, 'a'), 0600));
   EXPECT_FALSE(load_key(std::string(66, 'a'), 0600));
   EXPECT_FALSE(load_key(std::string(64, 'x'), 0600));
+  const std::string line = std::string(64, 'a') + "\r\n";
+  EXPECT_TRUE(load_key("\xef\xbb\xbf" + line + "\n" + line, 0600));
+  EXPECT_FALSE(load_key(line + "a", 0600));
+  EXPECT_FALSE(load_key(line + line + line, 0600));
+  EXPECT_FALSE(load_key("\n", 0600));
   EXPECT_EQ(generate_key_file(get_path("key")).error().code, ErrorCode::already_exists);
 }
 
@@ -275,6 +280,30 @@ TEST_F(NetworkTest, TlsHidesDataUpdatesKeysAndDetectsModification) {
   modified[50] ^= 1;
   EXPECT_FALSE(receiver.session.decrypt(modified, receiver.plaintext));
   EXPECT_TRUE(receiver.plaintext.is_empty());
+}
+
+TEST_F(NetworkTest, OnlyAdjacentStepsOfAKeyRotationConnectInBothDirections) {
+  const std::string old_key = std::string(64, 'a') + "\n";
+  const std::string new_key = std::string(64, 'b') + "\n";
+  std::vector<std::unique_ptr<TlsContext>> steps;
+  for (const std::string& text : {old_key, old_key + new_key, new_key + old_key, new_key}) {
+    ASSERT_TRUE(write_text_file(get_path("step key"), text, 0600));
+    steps.push_back(std::move(TlsContext::load(get_path("step key")).value()));
+  }
+  const auto can_connect = [&steps](int client_step, int server_step, uint32_t channel = 1) {
+    TlsEnd connector(*steps[client_step], TlsRole::client, channel);
+    TlsEnd acceptor(*steps[server_step], TlsRole::server, 1);
+    return connector.receive_from(acceptor) && acceptor.receive_from(connector) &&
+           connector.receive_from(acceptor) && acceptor.receive_from(connector) &&
+           acceptor.session.is_established();
+  };
+  for (int client_step = 0; client_step < 4; ++client_step) {
+    for (int server_step = 0; server_step < 4; ++server_step) {
+      EXPECT_EQ(can_connect(client_step, server_step), std::abs(client_step - server_step) <= 1)
+          << client_step << " to " << server_step;
+      EXPECT_FALSE(can_connect(client_step, server_step, /*channel=*/2));
+    }
+  }
 }
 
 TEST_F(NetworkTest, TlsAuthenticatesTheChannel) {
