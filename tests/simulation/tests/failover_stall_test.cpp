@@ -32,8 +32,8 @@ bool is_modification(const OperationRecord& operation) {
 }
 
 // A client's first write to a single-writer disk waits until the previous writer has disconnected,
-// also without a fault. Only the time after that is a stall.
-Duration get_stall_start_time(const History& history, const OperationRecord& operation) {
+// also without a fault. Returns the end of that wait.
+Duration get_admission_time(const History& history, const OperationRecord& operation) {
   const ClientRecord& client = history.get_client(operation);
   if (!is_modification(operation) ||
       history.disks[client.disk].policy_request_time > operation.end_time) {
@@ -54,6 +54,18 @@ Duration get_stall_start_time(const History& history, const OperationRecord& ope
     writer_close_time = history.connections[other.connection].close_time;
   }
   return std::clamp(writer_close_time, operation.start_time, operation.end_time);
+}
+
+// The later requests of a connection are queued behind its waiting first write.
+Duration get_stall_start_time(const History& history, const OperationRecord& operation) {
+  Duration start_time = operation.start_time;
+  for (const OperationRecord& other : history.operations) {
+    if (other.connection == operation.connection && other.start_time <= operation.start_time &&
+        other.end_time > operation.start_time) {
+      start_time = std::max(start_time, get_admission_time(history, other));
+    }
+  }
+  return std::min(start_time, operation.end_time);
 }
 
 Duration measure_longest_stall(uint64_t seed, void (*inject_fault)(ClusterNode&, uint64_t)) {
