@@ -9,7 +9,7 @@ per second, so it sleeps before nearly each one and runs it with cold processor 
 
 Stores were in memory, on 4 or 8 cores of a machine with a load average of 60 to 150, and runs lasted 3 to 6 s. Tails mean nothing there.
 For `fleet`, one cluster of 2 hosts for each variant ran at the same time, so that all saw the same noise. That resolves about 3%.
-The runs on one disk alternated. None of this has been repeated at full size.
+The runs on one disk alternated. No comparison has been repeated at full size.
 
 ## The fleet
 
@@ -36,6 +36,13 @@ The kernel has 44% and TLS 11%.
 The block pool first touched its huge pages on the event loop. A separate program measured 0.25 ms for most such accesses, but 4 and 9 ms for 2 of 40.
 That is a stall at every 512th new block while a cache fills. The pool now uses the targets' `HugePageSupply`, whose thread stays one page ahead.
 The effect on a p99 was not measured.
+
+## Memory
+
+With 2,400 throttled disks, `bench/measure_host_memory.py` found 143 to 164 MiB beyond the cache, against 128 for `328edd5` and 129 to 139 before the crash log and the
+huge pages of the code. Those two take about 5 MiB each, the pool's next page 2, and the heap's huge pages nothing (149 without them, 147 with).
+The pool now keeps 2 MiB of free buffers and not 8, which `/proc/PID/smaps` confirmed. Counting a fixed 16 MiB toward the cache left the
+pool's size unchanged in that load, for a reason that was not found, and was dropped. The limit of 128 MiB is still missed.
 
 ## One disk
 
@@ -73,3 +80,17 @@ failing it, and the crash log would need partial blocks. The direct write gives 
 
 Only a store that logs sectors and merges them later would avoid both the read and the doubled bytes. Sequential partial writes, as to a database's log,
 find their blocks prefetched.
+
+## Gaps at full size
+
+One run of 6 s each at `4f05f45a`, before the prefetch and the huge pages of the code, on a quiet machine of 32 cores with the stores in memory.
+
+| Workload | Result |
+|---|---|
+| `fleet` | Saved write p99 2.6 ms; hosts use 8.0 cores, 65% of that in the kernel |
+| `fleet-sequential`; `-evacuation`; `-mixed-sizes` | 3.4; 11; 35 ms |
+| `fleet-bursts` | 822 ms |
+| `fleet-boot`; `-database`; `-misaligned` | 42; 906; 9,300 ms, each with 10 fencing or exclusion events whose cause was not recorded |
+| `read-mostly` | 637,000 ops/s |
+| `sequential-writes`; `sequential-reads` | 477; 614 MB/s |
+| `misaligned-writes`; `first-writes` | 32,000; 51,000 ops/s |

@@ -15,7 +15,7 @@ constexpr int max_second_chance_count = 16;
 // Addresses for pinned metadata beyond the cache's size: ten times the requests that a host admits.
 constexpr uint64_t pinned_reserve = 4 * gibibyte;
 // The free buffers that the pool keeps beside a full cache, for the versions in flight.
-constexpr size_t max_spare_buffer_count = 2048;
+constexpr size_t max_spare_buffer_count = 512;
 
 }  // namespace
 
