@@ -109,7 +109,19 @@ HostAdminService::HostAdminService(PairTable& pairs)
       pairs_(pairs),
       server_([this](HostAdminCall call, RpcCaller caller) {
         return handle_request(std::move(call), std::move(caller));
-      }) {}
+      }) {
+  pairs.set_disk_renamer([this](PairIndex pair, RenameDiskRequest request) {
+    return rename_restored_disk(pair, std::move(request));
+  });
+}
+
+Task<Status> HostAdminService::rename_restored_disk(PairIndex pair, RenameDiskRequest request) {
+  const Cancellation without_caller{[] { return false; }, [](Callback<Status> done) { done({}); }};
+  const std::vector<std::string> names{request.new_name};
+  const Result<HostAdminResponse> response =
+      co_await add_names(pair, request, names, without_caller);
+  co_return response.map([](const HostAdminResponse&) {});
+}
 
 Status HostAdminService::listen() {
   return server_.listen(context_.loop, {context_.node.address, admin_channel});

@@ -37,6 +37,7 @@ class HostAdminService {
   // Runs `request`, which adds `names` to the catalog of `pair`, unless another pair has one.
   Answer add_names(PairIndex pair, HostAdminRequest request, std::vector<std::string> names,
                    Cancellation cancellation);
+  Task<Status> rename_restored_disk(PairIndex pair, RenameDiskRequest request);
   Task<Status> confirm_repair(PairIndex pair, Cancellation cancellation);
   Task<Status> confirm_new_names(PairIndex pair, std::vector<std::string> names,
                                  Cancellation cancellation, std::shared_ptr<bool> is_contended);

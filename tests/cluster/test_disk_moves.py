@@ -374,3 +374,32 @@ def test_pair_remove_empties_and_closes_a_pair(cluster):
     cluster.run_cli("pair", "reopen", 0)
     move_disk(cluster, 0)
     verify_disk(host, export, content)
+
+
+@pytest.mark.parametrize("source", [0, 1])
+def test_disk_that_force_restores_does_not_replace_the_moved_one(cluster, source):
+    host = cluster.hosts[0]
+    move_disk(cluster, source)
+    old_content = fill_disk(host, "vm", MIB)
+    current_target, old_target = get_targets(cluster, source)
+    old_target.stop_process()
+    cluster.wait_for_health("degraded")
+    move_disk(cluster, 1 - source)
+    content = fill_disk(host, "vm", MIB)
+    current_target.kill_process()
+    old_target.start_process()
+
+    def force_target():
+        return cluster.try_cli("force", old_target.name, "--accept-data-loss").returncode == 0
+
+    def list_renamed_disks():
+        verify_disk(cluster.hosts[1], "vm", content)
+        result = cluster.try_cli("disk", "list", "--json")
+        disks = json.loads(result.stdout) if result.returncode == 0 else []
+        return [disk for disk in disks if disk["name"] != "vm"]
+
+    wait_until(force_target, "the old target is forced")
+    (restored,) = wait_until(list_renamed_disks, "the restored disk is renamed")
+    assert restored["name"] == f"vm.restored-{source}-{restored['id']}"
+    verify_disk(host, restored["name"], old_content)
+    verify_disk(host, "vm", content)

@@ -67,6 +67,7 @@ Task<PairRouter::SearchResult> PairRouter::search_pairs(std::vector<PairIndex> c
   awaited_pairs = candidates;
   Result<PairReference> result = make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
   std::vector<PairIndex> unsettled_pairs;
+  std::vector<PairReference> unchecked_pairs;  // They have the name, but another may have the disk.
   Condition answered;
   TaskScope lookups;
   for (const PairIndex index : candidates) {
@@ -75,6 +76,8 @@ Task<PairRouter::SearchResult> PairRouter::search_pairs(std::vector<PairIndex> c
       std::erase(awaited_pairs, pair->get_index());
       if (!disk && disk.error().code == ErrorCode::busy) {
         unsettled_pairs.push_back(pair->get_index());
+      } else if (disk && pair->has_unchecked_names()) {
+        unchecked_pairs.push_back(pair);
       } else if (!result && (disk || result.error().code == ErrorCode::not_found)) {
         // A pair that has failed otherwise may have the disk.
         result = disk.map([&pair](const DiskInfo&) { return pair; });
@@ -85,7 +88,13 @@ Task<PairRouter::SearchResult> PairRouter::search_pairs(std::vector<PairIndex> c
   while (!result && !lookups.is_empty()) {
     co_await answered.wait();
   }
-  if (!result && result.error().code == ErrorCode::not_found && !unsettled_pairs.empty()) {
+  if (result || result.error().code != ErrorCode::not_found) {
+    co_return result;
+  }
+  if (unchecked_pairs.size() == 1) {
+    co_return unchecked_pairs.front();
+  }
+  if (!unsettled_pairs.empty() || !unchecked_pairs.empty()) {
     for (const PairIndex index : unsettled_pairs) {
       on_unsettled_move_(name, index);
     }

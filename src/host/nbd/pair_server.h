@@ -62,6 +62,9 @@ class PairServer {
   // While the metadata shard is unreachable, no search starts, and so no open that follows one.
   void set_reachable(bool is_reachable);
   bool is_reachable() const { return is_reachable_; }
+  // After `force`, until its names are checked, the pair may have a disk that has since moved away.
+  void set_has_unchecked_names(bool value) { has_unchecked_names_ = value; }
+  bool has_unchecked_names() const { return has_unchecked_names_; }
 
   // These four wait for an epoch, start again in the next one, and may be cancelled at any time.
   // Cancelled calls occupy a bounded amount of memory while the pair is unavailable.
@@ -138,6 +141,7 @@ class PairServer {
   uint64_t ended_epoch_count_ = 0;
   std::optional<Error> refusal_;
   bool is_reachable_ = true;
+  bool has_unchecked_names_ = false;
   MemoryAccount memory_;
   TrafficTable traffic_;
   const std::unique_ptr<PendingReconnects> pending_reconnects_;

@@ -135,6 +135,11 @@ Task<Status> NameFilterWriter::rebuild_filter() {
   if (!disks) {
     co_return forward_error(disks);
   }
+  if (pair_.get_server().has_unchecked_names()) {
+    if (Status status = co_await check_names_(*disks); !status) {
+      co_return status;
+    }
+  }
   // The list may lack a name whose deletion by this host is not yet committed.
   if (Status status = co_await wait_for_name_changes(); !status) {
     co_return status;

@@ -8,9 +8,11 @@ namespace fencevol {
 
 class NameFilterWriter {
  public:
-  // `context` is that of `pair`.
-  NameFilterWriter(const NodeContext& context, const PairClient& pair)
-      : context_(context), pair_(pair) {}
+  using NameChecker = Function<Task<Status>(nbd::DiskList)>;
+
+  // `context` is that of `pair`. A rebuild of a pair with unchecked names awaits `check_names`.
+  NameFilterWriter(const NodeContext& context, const PairClient& pair, NameChecker check_names)
+      : context_(context), pair_(pair), check_names_(std::move(check_names)) {}
 
   // These two wait without a limit for the commit, and may be cancelled. They fail if the host has
   // no epoch in the pair. See NameAddition and NameFilterReset for the locks that they require.
@@ -32,6 +34,7 @@ class NameFilterWriter {
 
   const NodeContext context_;
   const PairClient& pair_;
+  NameChecker check_names_;
   bool is_rebuild_requested_ = false;
   std::optional<TimePoint> rebuild_time_;
   uint64_t failure_count_ = 0;

@@ -185,6 +185,9 @@ void PairClient::destroy_epoch() {
 void PairClient::publish_report() {
   HostReport report = volume_->get_report();
   server_.set_reachable(report.shards.at(to_integer(metadata_shard)).is_reachable);
+  const View& view = volume_->get_view();
+  const std::optional<NameFilterVersion>& rebuilt = view.name_filter.rebuilt_version;
+  server_.set_has_unchecked_names(view.volume_epoch != (rebuilt ? rebuilt->volume_epoch : 0));
   report.journal_transaction_count = disks_->get_journal_transaction_count();
   report.is_volume_full = disks_->is_volume_full();
   server_.get_stale_reporter().add_to_report(report);

@@ -73,7 +73,11 @@ void PairTable::add_pair_client(nbd::PairServer& server) {
   PairClient::Delegate& delegate = *this;
   pairs_.push_back(
       std::make_unique<PairClient>(pair_contexts_.back()->get_context(), server, delegate));
-  filter_writers_.emplace_back(pair_contexts_.back()->get_context(), *pairs_.back());
+  filter_writers_.emplace_back(pair_contexts_.back()->get_context(), *pairs_.back(),
+                               [this, index = server.get_index()](nbd::DiskList disks) {
+                                 return rename_restored_duplicates(*this, index, std::move(disks),
+                                                                   rename_disk_);
+                               });
   // Pair 0 reports the other pairs.
   if (!is_stopping_ && (pairs_.size() == 1 || server.is_in_use() || server.is_reopening_disks())) {
     pairs_.back()->join_pair();

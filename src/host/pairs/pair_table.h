@@ -10,6 +10,7 @@
 #include "host/nbd/server.h"
 #include "host/pairs/name_filter_writer.h"
 #include "host/pairs/pair_client.h"
+#include "host/pairs/restored_names.h"
 #include "runtime/pair_context.h"
 
 namespace fencevol {
@@ -20,6 +21,8 @@ class PairTable final : private PairClient::Delegate {
   PairTable(const NodeContext& context, Callback<PairIndex> on_epoch_end);
 
   Status start_serving(MarkerReader read_markers, RegionReader read_region);
+  // Required before the first epoch.
+  void set_disk_renamer(DiskRenamer rename_disk) { rename_disk_ = std::move(rename_disk); }
   // Closes the NBD connections, and leaves each pair as soon as nothing uses it.
   Task<Status> shut_down();
   // As Node::prolong_shutdown().
@@ -65,6 +68,7 @@ class PairTable final : private PairClient::Delegate {
 
   const NodeContext context_;
   Callback<PairIndex> on_epoch_end_;
+  DiskRenamer rename_disk_;
   EventLoop& heartbeat_loop_;
   MultiplexerTable multiplexers_;
   const TimePoint start_time_ = context_.loop.get_time();

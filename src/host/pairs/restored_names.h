@@ -1,0 +1,19 @@
+// `force` can restore a disk that has since moved to another pair, or whose name a disk of another
+// pair has since taken. The restored disk then gets a new name.
+#pragma once
+
+#include "host/host_admin.h"
+#include "host/nbd/pair_server.h"
+
+namespace fencevol {
+
+class PairTable;
+
+using DiskRenamer = std::function<Task<Status>(PairIndex, RenameDiskRequest)>;
+
+// Renames those of `disks`, of pair `index`, whose name another pair has. If that one has unchecked
+// names too, neither is known to be current, and both are renamed. It may be cancelled at any time.
+Task<Status> rename_restored_duplicates(PairTable& pairs, PairIndex index, nbd::DiskList disks,
+                                        DiskRenamer rename_disk);
+
+}  // namespace fencevol
