@@ -295,6 +295,7 @@ Task<Status> DiskMove::copy_header() {
 // The clients must not resume in the source's epoch once the commit may have happened, so they wait
 // through any outage.
 Task<Status> DiskMove::switch_pair() {
+  increment_counter<"move.commit_started">();
   clients_->prepare_records(destination_id_);
   Task<Status> commit = source_.run_task(&MoveSide::commit_move);
   Task<Status> task = has_clients_ ? std::move(commit) : supervise_(std::move(commit));

@@ -66,6 +66,7 @@ class MoveScenario : public testing::WithParamInterface<uint64_t>, public PairSc
     if (!machine.has_power()) {
       co_return false;
     }
+    ++vm_count;
     process = &machine.start_process("vm");
     client = &process->create_object<NbdClient>(process->get_main_loop(), [] {});
     socket_path = cluster.get_config().hosts[*workload.vm_host].nbd_socket;
@@ -228,6 +229,7 @@ class MoveScenario : public testing::WithParamInterface<uint64_t>, public PairSc
   std::string socket_path;
   std::string export_name;
   uint64_t last_value = 0;
+  size_t vm_count = 0;
   size_t connection_count = 0;
   size_t move_count = 0;
   Duration longest_pause{};
@@ -237,6 +239,7 @@ class MoveScenario : public testing::WithParamInterface<uint64_t>, public PairSc
 
 class FaultlessMoves : public MoveScenario {};
 class FaultyMoves : public MoveScenario {};
+class InterruptedCommits : public MoveScenario {};
 
 TEST_P(FaultlessMoves, VmKeepsItsConnection) {
   ASSERT_TRUE(simulator.run_until([&] { return connection_count == 1; }, 10s));
@@ -259,6 +262,31 @@ TEST_P(FaultyMoves, OneCurrentDiskRemains) {
   stop_and_check();
 }
 
+// The host crashes or stops at instants from the commit until after the clients have resumed.
+TEST_P(InterruptedCommits, AttachmentResumesInThePairOfItsDisk) {
+  const std::atomic<uint64_t>& commit_count = named_counter<"move.commit_started">;
+  const uint64_t followed_count = named_counter<"move.attachment_followed">;
+  ASSERT_TRUE(simulator.run_until([&] { return connection_count == 1; }, 10s));
+  for (Duration delay = 1us; delay < 20ms; delay = delay * 3 / 2 + 50us) {
+    const uint64_t earlier_count = commit_count;
+    const size_t earlier_connection_count = connection_count;
+    ASSERT_TRUE(simulator.run_until([&] { return commit_count > earlier_count; }, 60s));
+    simulator.run_for(delay);
+    ClusterNode& host = cluster.get_node(Role::host, *workload.vm_host);
+    faults.record_disruption(host, 5s);
+    seed % 3 == 1 ? host.process->kill_process() : cluster.request_stop(host);
+    ASSERT_TRUE(simulator.run_until([&] { return !host.is_running(); }, 10s));
+    cluster.start_node(host);
+    ASSERT_TRUE(
+        simulator.run_until([&] { return connection_count > earlier_connection_count; }, 60s));
+    ASSERT_EQ(vm_count, 1) << "at a delay of " << delay / 1us << " us";
+  }
+  stop_and_check();
+  EXPECT_EQ(vm_count, 1);
+  EXPECT_TRUE(seed % 3 != 1 || named_counter<"move.attachment_followed"> > followed_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedCommits, testing::Values(1, 2, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultlessMoves, testing::Range<uint64_t>(0, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultyMoves,
                          testing::Range<uint64_t>(0,
