@@ -42,14 +42,16 @@ Task<std::set<PairIndex>> PairSet::find_candidates(const std::vector<std::string
   NameLookupClient client(loop_->get_pair_loop(PairIndex{}), cluster_.cluster_id, lookup_timeout,
                           [&scope] { return scope; });
   using Candidates = std::vector<std::vector<PairIndex>>;
-  const auto list_all_pairs = [this](Duration delay) -> Task<Candidates> {
-    co_await sleep_for(*loop_, delay);
-    Candidates all(1);
-    std::ranges::transform(configs_, std::back_inserter(all.front()), &ClusterConfig::pair);
-    co_return all;
+  Candidates all_pairs(1);
+  std::ranges::transform(configs_, std::back_inserter(all_pairs.front()), &ClusterConfig::pair);
+  const auto return_after = [](EventLoop& loop, Duration delay,
+                               Candidates result) -> Task<Candidates> {
+    co_await sleep_for(loop, delay);
+    co_return result;
   };
   std::vector<Task<Candidates>> tasks;
-  tasks.push_back(list_all_pairs(get_count() > 1 ? lookup_timeout : 0s));
+  tasks.push_back(
+      return_after(*loop_, get_count() > 1 ? lookup_timeout : 0s, std::move(all_pairs)));
   if (get_count() > 1) {
     tasks.push_back(client.find_candidates(names));
   }

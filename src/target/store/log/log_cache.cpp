@@ -64,7 +64,7 @@ const uint8_t* LogCache::find_block(Location location) const {
 void LogCache::prefetch_entry(Location location) const {
   const SegmentIndex index = layout_.get_segment(location);
   if (const std::vector<uint8_t*>& blocks = segments_[index].blocks; !blocks.empty()) {
-    __builtin_prefetch(&blocks[location - layout_.get_start(index)]);
+    __builtin_prefetch(static_cast<const void*>(&blocks[location - layout_.get_start(index)]));
   }
 }
 
