@@ -80,7 +80,7 @@ Content* map_file(const std::string& path) {
     return;
   }
   const std::string_view role = arguments[argument_count - 2];
-  if (role != "monitor" && role != "target" && role != "host") {
+  if (role != "monitor" && role != "target" && role != "spare" && role != "host") {
     return;
   }
   const std::string path = std::string(directory) + "/" + arguments[argument_count - 1];
