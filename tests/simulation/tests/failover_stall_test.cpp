@@ -31,41 +31,53 @@ bool is_modification(const OperationRecord& operation) {
   return operation.kind != OperationKind::read && operation.kind != OperationKind::flush;
 }
 
-// A client's first write to a single-writer disk waits until the previous writer has disconnected,
-// also without a fault. Returns the end of that wait.
-Duration get_admission_time(const History& history, const OperationRecord& operation) {
+using Interval = std::pair<Duration, Duration>;
+
+// A client's first write to a single-writer disk waits while another writer is connected, also
+// without a fault. Returns those waits. There are several if another waiting write is admitted.
+std::vector<Interval> list_admission_waits(const History& history,
+                                           const OperationRecord& operation) {
   const ClientRecord& client = history.get_client(operation);
   if (!is_modification(operation) ||
       history.disks[client.disk].policy_request_time > operation.end_time) {
-    return operation.start_time;
+    return {};
   }
-  Duration writer_close_time{};
+  std::vector<Interval> waits;
   for (const OperationRecord& other : history.operations) {
     const ClientRecord& other_client = history.get_client(other);
-    // Of two first writes that wait, one succeeds, and the other then waits for that client.
-    const Duration end_limit = &other_client == &client ? operation.start_time : operation.end_time;
     if (!is_modification(other) || other.outcome != Outcome::success ||
-        other.end_time > end_limit || other_client.disk != client.disk) {
+        other_client.disk != client.disk) {
       continue;
     }
-    if (&other_client == &client) {
-      return operation.start_time;
+    if (&other_client != &client) {
+      waits.emplace_back(other.end_time, std::min(history.connections[other.connection].close_time,
+                                                  operation.end_time));
+    } else if (other.end_time <= operation.start_time) {
+      return {};
     }
-    writer_close_time = history.connections[other.connection].close_time;
   }
-  return std::clamp(writer_close_time, operation.start_time, operation.end_time);
+  std::erase_if(waits, [](const Interval& wait) { return wait.first >= wait.second; });
+  return waits;
 }
 
+// Returns the longest part of the operation in which its connection waited for no other writer.
 // The later requests of a connection are queued behind its waiting first write.
-Duration get_stall_start_time(const History& history, const OperationRecord& operation) {
-  Duration start_time = operation.start_time;
+Duration measure_stall(const History& history, const OperationRecord& operation) {
+  std::vector<Interval> waits{{operation.end_time, operation.end_time}};
   for (const OperationRecord& other : history.operations) {
     if (other.connection == operation.connection && other.start_time <= operation.start_time &&
         other.end_time > operation.start_time) {
-      start_time = std::max(start_time, get_admission_time(history, other));
+      std::ranges::copy(list_admission_waits(history, other), std::back_inserter(waits));
     }
   }
-  return std::min(start_time, operation.end_time);
+  std::ranges::sort(waits);
+  Duration longest{};
+  Duration stall_start_time = operation.start_time;
+  for (const auto& [start_time, end_time] : waits) {
+    longest = std::max(longest, std::min(start_time, operation.end_time) - stall_start_time);
+    stall_start_time = std::max(stall_start_time, end_time);
+  }
+  return longest;
 }
 
 Duration measure_longest_stall(uint64_t seed, void (*inject_fault)(ClusterNode&, uint64_t)) {
@@ -92,7 +104,7 @@ Duration measure_longest_stall(uint64_t seed, void (*inject_fault)(ClusterNode&,
   const History& history = cluster.get_history();
   for (const OperationRecord& operation : history.operations) {
     if (operation.outcome != Outcome::unanswered) {
-      longest = std::max(longest, operation.end_time - get_stall_start_time(history, operation));
+      longest = std::max(longest, measure_stall(history, operation));
     }
   }
   return longest;

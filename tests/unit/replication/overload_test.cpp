@@ -44,6 +44,21 @@ class Overload : public testing::Test {
     cluster.verify_replicas();
   }
 
+  void expect_exclusion_of_stalled_disk() {
+    for (const size_t target : {0, 1}) {
+      set_disk_conditions(target, {.min_latency = 20ms, .max_latency = 20ms});
+    }
+    append_backlog(1, 24 * mebibyte);
+    cluster.run_for(100ms);
+    set_disk_conditions(1, {.is_stalled = true});
+    EXPECT_TRUE(cluster.wait_until(
+        [this] {
+          return cluster.get_entry(1).in_sync == std::vector{TargetId{0}} &&
+                 cluster.get_entry(2).in_sync == std::vector{TargetId{0}};
+        },
+        Settings{}.target_timeout + 400ms));
+  }
+
   TestCluster cluster;
   const std::vector<uint64_t> revisions = cluster.get_revisions();
 };
@@ -89,18 +104,12 @@ TEST_F(OverloadOfOneDisk, BacklogDoesNotShortenTheTimeoutOfADiskStall) {
 }
 
 TEST_F(Overload, DiskThatStallsDuringABacklogIsExcludedAfterTheTimeout) {
-  for (const size_t target : {0, 1}) {
-    set_disk_conditions(target, {.min_latency = 20ms, .max_latency = 20ms});
-  }
-  append_backlog(1, 24 * mebibyte);
-  cluster.run_for(100ms);
-  set_disk_conditions(1, {.is_stalled = true});
-  EXPECT_TRUE(cluster.wait_until(
-      [this] {
-        return cluster.get_entry(1).in_sync == std::vector{TargetId{0}} &&
-               cluster.get_entry(2).in_sync == std::vector{TargetId{0}};
-      },
-      Settings{}.target_timeout + 400ms));
+  expect_exclusion_of_stalled_disk();
+}
+
+// The other tests of this fixture could not fail otherwise.
+TEST_F(OverloadOfOneDisk, DiskThatStallsDuringABacklogIsExcludedAfterTheTimeout) {
+  expect_exclusion_of_stalled_disk();
 }
 
 // Each reconnect delivers a keepalive, and shard 2 keeps the backup's log in use.
