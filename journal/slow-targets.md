@@ -45,6 +45,21 @@ No run had a second verdict or a rejoin. The proxy imitates a loss by TCP's retr
 - That only the slow-disk tests assumed the 14 s. Two tests of the stall rules made one disk a thousand times slower than its peer, and expected it to stay. They now run with `min_copies = 2`.
 - That an unreadable store needs the same 10.5 s of recovery, and a peer without recent read errors. Its recovery is probed directly, and with errors that alternate between the targets, the second condition delayed the verdict by up to 15 s.
 
+## A busy thread is no slow disk
+
+The prefill of three full-size workloads, with the stores in memory, got target-0 excluded: "a write of its log takes 27 ms, and 1130 us on its peer".
+A write's duration ends when its thread handles the completion, so it includes that thread's backlog. The guess that it excludes
+every queue was wrong. Six runs on eight cores, from an eighth of the fleet to all of it, did not reproduce it.
+
+| Option | Assessment |
+|---|---|
+| No verdict while the longest turn is long | Not built. One turn would suspend the rule for 30 s |
+| Count only the time that the loop waits | Not built. That wait includes the submission's work and the wait for a CPU |
+| **Time four timers of 1 ms in a row on the same thread** | Chosen. Their lateness is what a device without latency would show. It runs only after a tick with writes of 7 ms or more |
+
+A target reports its writes as slow only if they take over twice that lateness. A slow disk behind a thread that is as slow stays in sync.
+`SlowDisk.IsNotInferredFromALateThread` fails without this condition.
+
 ## What remains
 
 - A disk that is slow only in its reads still loses its primaries after 14 s. A read's duration includes a queue, and the two targets do not read the same blocks.

@@ -6,6 +6,12 @@
 #include "target/replication/log_history.h"
 
 namespace fencevol {
+namespace {
+
+// Of target_timeout: 7 ms by default, which is below every threshold of the slow-target rules.
+constexpr int probed_write_divisor = 100;
+
+}  // namespace
 
 Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
                  PositionMarker marker, TargetMember& member, ShardConditions& conditions,
@@ -29,6 +35,7 @@ Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
                 }
               }),
       tick_timer_(context.loop.create_timer([this] { on_tick(); })),
+      loop_delay_(context.loop),
       last_primary_contact_(core_.get_time()) {
   store.set_durable_handler([this] {
     if (primary_) {
@@ -270,8 +277,15 @@ void Replica::sample_log_writes() {
     core_.write_latencies.clear_samples();
   } else if (mean_duration || stall > Duration::zero()) {
     core_.write_latencies.record_sample(mean_duration.value_or(stall), now);
+    if (mean_duration.value_or(stall) >= core_.timeouts.get_timeout() / probed_write_divisor) {
+      loop_delay_.start_sample();
+    }
   }
   write_latency_ = core_.write_latencies.compute_range(now);
+  // I24: the duration includes the wait for this thread, and a backlog is no fault of the disk.
+  if (loop_delay_.can_explain_latency(write_latency_.low)) {
+    write_latency_.low = {};
+  }
 }
 
 void Replica::on_tick() {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "target/replication/backup_session.h"
+#include "target/replication/loop_delay_probe.h"
 #include "target/replication/primary.h"
 #include "target/replication/recovery/recovery.h"
 #include "target/replication/repair/scrubber.h"
@@ -76,6 +77,7 @@ class Replica {
   FailBackSchedule fail_back_;
   PeerServer server_;
   std::unique_ptr<Timer> tick_timer_;
+  LoopDelayProbe loop_delay_;
 
   LatencyRange write_latency_;  // As of the last tick.
   TimePoint last_primary_contact_;

@@ -92,6 +92,20 @@ TEST_P(SlowDisk, ForLessThanASecondIsKept) {
   EXPECT_EQ(cluster_.get_revisions(), revisions);
 }
 
+// Each write then takes 30 ms, as on a data thread with a backlog or without a CPU.
+TEST_P(SlowDisk, IsNotInferredFromALateThread) {
+  const std::vector<uint64_t> revisions = cluster_.get_revisions();
+  set_disk_conditions(cluster_, GetParam(), {.min_latency = 1ms, .max_latency = 1ms});
+  for (int round = 0; round < 300; ++round) {
+    cluster_.get_process(GetParam()).pause_process();
+    cluster_.run_for(30ms);
+    cluster_.get_process(GetParam()).resume_process();
+    cluster_.run_for(500us);
+  }
+  EXPECT_EQ(cluster_.get_view().targets[GetParam()].slow_part, SlowPart::none);
+  EXPECT_EQ(cluster_.get_revisions(), revisions);
+}
+
 using SlowLink = SlowDisk;
 
 TEST_P(SlowLink, OfOneMachineExcludesItUntilItRecovers) {
