@@ -5,6 +5,8 @@
   bench/plot_results.py timeline timeline.json failover.svg
   bench/plot_results.py extract-latency LABEL run.json... >> latency.csv
   bench/plot_results.py latency latency.csv latency.svg
+  bench/plot_results.py extract-scaling steps.jsonl... > scaling.csv
+  bench/plot_results.py scaling scaling.csv scaling.svg
 
 An extract is under 2,000 characters, so it can be kept beside its plot. Only drawing needs
 python3-matplotlib.
@@ -26,6 +28,7 @@ MAX_POINT_COUNT = 130
 SECONDS_BEFORE_FAULT = 1.0
 SECONDS_AFTER_LAST_EVENT = 1.5
 PERCENTILES = ("p50", "p99", "p99.9")
+LINEARITY_TARGET = 0.85
 SCENARIO_DETAIL = "by the scenario"
 # Each shard has its own event of these kinds. Only the last is drawn.
 COMPLETION_KINDS = ("failover", "in_sync", "fenced")
@@ -170,6 +173,36 @@ def draw_latency(rows: list[list[str]]) -> Any:
     return figure
 
 
+def extract_scaling(lines: list[str]) -> list[int]:
+    """Returns the number of pairs of one run of bench/machines, and its highest sustained rate."""
+    steps = [step for step in map(json.loads, lines) if step["name"] == "load"]
+    rates = [step["rate"] for step in steps if step["is_sustained"]]
+    return [len(steps[0]["machines"]["target"]) // 2, max(rates, default=0)]
+
+
+def draw_scaling(rows: list[list[str]]) -> Any:
+    figure, (total_axis, pair_axis) = create_figure(1, 2, figsize=(8, 3.2))
+    rates_by_count: dict[int, list[float]] = defaultdict(list)
+    for count, rate in sorted((int(count), int(rate)) for count, rate in rows):
+        rates_by_count[count].append(rate / 1000)
+    counts = list(rates_by_count)
+    single_rate = statistics.mean(rates_by_count[1])
+    for axis, divisors in [(total_axis, [1] * len(counts)), (pair_axis, counts)]:
+        means, goals = [], []
+        for count, divisor in zip(counts, divisors):
+            rates = [rate / divisor for rate in rates_by_count[count]]
+            axis.plot([count] * len(rates), rates, ".", color="C0", alpha=0.4)
+            means.append(statistics.mean(rates))
+            goals.append(LINEARITY_TARGET * single_rate * count / divisor)
+        axis.plot(counts, means, color="C0", label="mean of the clusters")
+        axis.plot(counts, goals, "--", color="gray", label=f"{LINEARITY_TARGET} of linear")
+        axis.set(xlabel="pairs", xticks=counts, ylim=(0, None))
+    total_axis.set_ylabel("1,000 ops/s without a backlog")
+    pair_axis.set_ylabel("the same for each pair")
+    total_axis.legend()
+    return figure
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -180,8 +213,15 @@ def parse_arguments() -> argparse.Namespace:
     command = commands.add_parser("extract-latency", help="print one CSV row for each run")
     command.add_argument("label", help="the version; each label is one line of the plot")
     command.add_argument("results", type=Path, nargs="+")
-    for name, subject in (("timeline", "time"), ("latency", "the achieved rate")):
-        command = commands.add_parser(name, help=f"plot saved writes against {subject}")
+    command = commands.add_parser("extract-scaling", help="print one CSV row for each cluster")
+    command.add_argument("results", type=Path, nargs="+")
+    subjects = {
+        "timeline": "saved writes against time",
+        "latency": "saved writes against the achieved rate",
+        "scaling": "the sustained rate against the number of pairs",
+    }
+    for name, subject in subjects.items():
+        command = commands.add_parser(name, help=f"plot {subject}")
         command.add_argument("extract", type=Path, help=f"the output of extract-{name}")
         command.add_argument("svg", type=Path)
     return parser.parse_args()
@@ -197,12 +237,17 @@ def main() -> None:
             extract_latency(arguments.label, json.loads(path.read_text()))
             for path in arguments.results
         )
+    elif arguments.command == "extract-scaling":
+        csv.writer(sys.stdout, lineterminator="\n").writerows(
+            sorted(extract_scaling(path.read_text().splitlines()) for path in arguments.results)
+        )
     else:
         text = arguments.extract.read_text()
         if arguments.command == "timeline":
             figure = draw_timeline(json.loads(text))
         else:
-            figure = draw_latency([row for row in csv.reader(text.splitlines()) if row])
+            draw_rows = draw_latency if arguments.command == "latency" else draw_scaling
+            figure = draw_rows([row for row in csv.reader(text.splitlines()) if row])
         figure.savefig(arguments.svg, metadata={"Date": None, "Creator": None})
 
 

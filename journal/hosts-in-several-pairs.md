@@ -28,7 +28,8 @@ process reached its own limit of 4,096, as a storage daemon with disks in two pa
 |---|---|
 | Those with a file in the runtime directory | Wrong after a reboot: disks that the host had reserved would stay reserved |
 | Those with a file in the data directory | Each first use would block the data thread for a sync |
-| All, for 60 s | Chosen. The first open joins them all anyway. Revisit it when searches can skip pairs |
+| All, for 60 s | Chosen first, when the first open joined them all anyway. With name filters it made a start grow with hosts times pairs |
+| Those whose view has its name, by a majority of the monitors | Chosen. 1,024 new hosts and 32 pairs start with 2,067 memberships instead of 32,768 |
 
 If a clean stop waited for the connections of all pairs together, one dead pair would keep the host from
 leaving any, and a kill would make every client stale. Each pair now leaves by itself. Searches also make a host

@@ -21,7 +21,8 @@ The noise hides any cost of the wrapper.
 | Each monitor runs the pairs of its file | Needs a restart of every monitor |
 | Format a majority, and let the others recover | A failed command leaves a first view with other holds or addresses on a monitor, which can later win the election |
 | Keep the first view in memory until the commit | A power cut just after the commit leaves a pair without any state |
-| **Format every monitor, then commit in pair 0** | Chosen. A repeated command overwrites unused first views. The cost is that all monitors must run |
+| Format every monitor, then commit in pair 0 | Chosen first. A repeated command overwrites unused first views. The cost is that all monitors must run |
+| **Commit a new revision, format a majority with it, then commit in pair 0** | Chosen. A first view's version rises with that revision, so it outranks those of failed commands |
 
 ## Holds
 

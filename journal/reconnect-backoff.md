@@ -19,7 +19,7 @@ A longer limit for reconnects would make hosts report a working primary as unrea
 
 ## Measurements
 
-`bench/measure_failover.py`, with 256 hosts and all other nodes on four cores of a machine with a load average near 70.
+`bench/measure_failover.py` (now `bench/machines/measure_scale.py`), with 256 hosts and all other nodes on four cores of a machine with a load average near 70.
 The stores were in memory, and all timeouts were four times the defaults. The table has the seconds until the last
 host had saved a write, for three failovers in each run. The versions ran alternately.
 
