@@ -26,7 +26,7 @@ HeartbeatClient::HeartbeatClient(const NodeContext& context, Content content,
                                      : context.runtime.create_loop("heartbeat"))),
       incarnation_(Incarnation{context.loop.get_random() | 1}),
       is_host_(std::holds_alternative<HostHeartbeat>(content.member)),
-      multiplexers_(context.cluster.pair == PairIndex{} ? nullptr : options.multiplexers),
+      multiplexers_(options.multiplexers),
       content_(std::move(content)),
       locator_(std::make_unique<MonitorLocator>(context_, options.known_monitors)),
       links_(context.cluster.monitors.size()),
@@ -118,8 +118,9 @@ uint32_t HeartbeatClient::count_ticks(Duration duration) const {
 }
 
 void HeartbeatClient::run_tick() {
-  timer_->start(multiplexers_ != nullptr ? multiplexers_->get_tick_delay(get_tick_interval())
-                                         : get_tick_interval());
+  const bool is_batched = std::ranges::any_of(links_, &MonitorLink::multiplexer);
+  timer_->start(is_batched ? multiplexers_->get_tick_delay(get_tick_interval())
+                           : get_tick_interval());
   const TimePoint now = context_.loop.get_time();
   record_scheduling_delay(now - last_tick_time_.value_or(now) - get_tick_interval());
   last_tick_time_ = now;
@@ -174,6 +175,11 @@ void HeartbeatClient::maintain_link(MonitorId monitor) {
     check_connection(monitor);
   }
   if (link.connection) {
+    // Pair 0 starts with its own connection, because a monitor of one pair accepts no other.
+    if (multiplexers_ != nullptr && link.multiplexer == nullptr && link.silent_tick_count <= 1 &&
+        multiplexers_->has_recent_input(link.address)) {
+      attach_multiplexer(monitor);
+    }
     return;
   }
   // A delay is harmless only while the other monitors renew the lease.
@@ -227,12 +233,18 @@ void HeartbeatClient::connect_monitor(MonitorId monitor, bool has_majority) {
                                          send_heartbeats();
                                        });
   }
-  if (multiplexers_ != nullptr) {
-    link.multiplexer = &multiplexers_->get_multiplexer(link.address);
-    attach_stream(monitor, link.multiplexer->open_stream(context_.cluster.pair));
+  if (multiplexers_ != nullptr && context_.cluster.pair != PairIndex{}) {
+    attach_multiplexer(monitor);
   } else {
+    link.multiplexer = nullptr;
     attach_stream(monitor, context_.loop.connect({link.address, heartbeat_channel}));
   }
+}
+
+void HeartbeatClient::attach_multiplexer(MonitorId monitor) {
+  MonitorLink& link = links_[to_integer(monitor)];
+  link.multiplexer = &multiplexers_->get_multiplexer(link.address);
+  attach_stream(monitor, link.multiplexer->open_stream(context_.cluster.pair));
 }
 
 void HeartbeatClient::attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream) {
@@ -273,9 +285,8 @@ void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
 // once.
 void HeartbeatClient::handle_stream_close(MonitorId monitor, const Error& error) {
   close_link(monitor, error);
-  if (Multiplexer* multiplexer = links_[to_integer(monitor)].multiplexer;
-      multiplexer != nullptr && error.code == ErrorCode::stale) {
-    attach_stream(monitor, multiplexer->open_stream(context_.cluster.pair));
+  if (links_[to_integer(monitor)].multiplexer != nullptr && error.code == ErrorCode::stale) {
+    attach_multiplexer(monitor);
     send_heartbeats();
   }
 }

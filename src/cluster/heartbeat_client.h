@@ -90,6 +90,7 @@ class HeartbeatClient {
   void maintain_link(MonitorId monitor);
   void check_connection(MonitorId monitor);
   void connect_monitor(MonitorId monitor, bool has_majority);
+  void attach_multiplexer(MonitorId monitor);
   void attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream);
   void close_link(MonitorId monitor, const Error& error);
   void handle_stream_close(MonitorId monitor, const Error& error);
@@ -110,7 +111,7 @@ class HeartbeatClient {
   const NodeContext context_;  // Of the heartbeat thread.
   const Incarnation incarnation_;
   const bool is_host_;
-  MultiplexerTable* const multiplexers_;  // Null if the links are connections of their own.
+  MultiplexerTable* const multiplexers_;            // Null in a target.
   std::atomic<uint32_t> unconfirmed_monitors_ = 0;  // A bit for each MonitorId.
 
   std::mutex mutex_;

@@ -75,11 +75,7 @@ class MonitorNode final : public Node {
     instance.monitor->set_process_state(process_state_);
     const bool is_first_pair = context.cluster.pair == PairIndex{};
     if (!is_first_pair) {
-      instance.heartbeat_streams.emplace(
-          context.loop, context.cluster.pair, *demultiplexer_,
-          [&instance](std::unique_ptr<Stream> stream) {
-            instance.monitor->accept_heartbeat_stream(std::move(stream));
-          });
+      accept_multiplexed_streams(instance);
     }
     instance.monitor->set_step_handler([this, &instance, pair = context.cluster.pair] {
       names_.publish_pair(pair, instance.monitor->get_consensus());
@@ -115,6 +111,16 @@ class MonitorNode final : public Node {
     });
   }
 
+  // On the thread of `instance`.
+  void accept_multiplexed_streams(Instance& instance) {
+    const NodeContext& context = instance.pair.get_context();
+    instance.heartbeat_streams.emplace(
+        context.loop, context.cluster.pair, *demultiplexer_,
+        [&instance](std::unique_ptr<Stream> stream) {
+          instance.monitor->accept_heartbeat_stream(std::move(stream));
+        });
+  }
+
   Task<Result<NameLookupReply>> answer_lookup(NameLookup lookup) {
     const MonitorIdentity identity{cluster_.cluster_id, instances_.front()->monitor->get_id(),
                                    static_cast<uint32_t>(cluster_.monitors.size())};
@@ -144,6 +150,7 @@ class MonitorNode final : public Node {
     while (!is_formatting_ && instances_.size() < std::min(known_count, accepted_count)) {
       if (!demultiplexer_) {
         demultiplexer_.emplace(context_.runtime, context_.node.address);
+        accept_multiplexed_streams(*instances_.front());
       }
       EventLoop& loop = context_.runtime.create_loop(fmt::format("pair-{}", instances_.size()));
       loop.post([this, &instance = add_instance(loop)] { start_instance(instance); });

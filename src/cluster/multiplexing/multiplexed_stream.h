@@ -1,4 +1,4 @@
-// A host's heartbeat streams to one monitor share one connection in all pairs but pair 0, so that
+// A host's heartbeat streams to one monitor share one connection in all pairs, so that
 // the monitor's system calls grow with the hosts and not with hosts times pairs. The streams carry
 // the same messages as separate connections would. journal/heartbeat-batches.md has the reasons.
 #pragma once

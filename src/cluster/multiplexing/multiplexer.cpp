@@ -25,6 +25,7 @@ std::unique_ptr<Stream> Multiplexer::open_stream(PairIndex pair) {
     connection_ = loop_.connect(endpoint_);
     connection_->set_handler(*this);
     input_time_ = loop_.get_time();
+    has_input_ = false;
   }
   increment_counter<"membership.multiplexed_stream_opened">();
   send_segment({++last_stream_id_, pair, SegmentKind::open});
@@ -43,6 +44,10 @@ void Multiplexer::reconnect_if_silent(Duration silence) {
   }
 }
 
+bool Multiplexer::has_input_within(Duration duration) const {
+  return connection_ && has_input_ && loop_.get_time() - input_time_ < duration;
+}
+
 MutableByteView Multiplexer::send_segment(const SegmentHeader& header) {
   if (header.kind == SegmentKind::close) {
     idle_timer_->start(idle_timeout);
@@ -59,6 +64,7 @@ void Multiplexer::close_unused_connection() {
 
 size_t Multiplexer::on_data(ByteView data) {
   input_time_ = loop_.get_time();
+  has_input_ = true;
   spare_streams_.stop_attempts();
   ByteView rest = data;
   while (const std::optional<Segment> segment = take_segment(rest)) {
@@ -74,6 +80,7 @@ void Multiplexer::on_close(const Error& error) {
 void Multiplexer::replace_connection(std::unique_ptr<Stream> connection, const Error& error) {
   connection_ = std::move(connection);
   input_time_ = loop_.get_time();
+  has_input_ = false;
   if (connection_) {
     connection_->set_handler(*this);
   }
@@ -83,6 +90,11 @@ void Multiplexer::replace_connection(std::unique_ptr<Stream> connection, const E
 
 Multiplexer& MultiplexerTable::get_multiplexer(const std::string& address) {
   return multiplexers_.try_emplace(address, loop_, address, heartbeat_interval_).first->second;
+}
+
+bool MultiplexerTable::has_recent_input(const std::string& address) const {
+  const auto found = multiplexers_.find(address);
+  return found != multiplexers_.end() && found->second.has_input_within(heartbeat_interval_);
 }
 
 // Timeouts count ticks, so two ticks must not follow each other closely.

@@ -18,6 +18,7 @@ class Multiplexer final : private MultiplexedStreams, private StreamHandler {
   // for `silence`.
   void start_spare_attempts(Duration silence);
   void reconnect_if_silent(Duration silence);
+  bool has_input_within(Duration duration) const;
 
  private:
   MutableByteView send_segment(const SegmentHeader& header) override;
@@ -31,7 +32,8 @@ class Multiplexer final : private MultiplexedStreams, private StreamHandler {
   const Endpoint endpoint_;
   std::unique_ptr<Stream> connection_;
   SpareStreams spare_streams_;
-  TimePoint input_time_;
+  TimePoint input_time_;  // Until `has_input_`, the start of the connection.
+  bool has_input_ = false;
   uint32_t last_stream_id_ = 0;
   const std::unique_ptr<Timer> idle_timer_;
 };
@@ -44,6 +46,7 @@ class MultiplexerTable {
       : loop_(loop), heartbeat_interval_(heartbeat_interval), tick_offset_(random % (1ULL << 40)) {}
 
   Multiplexer& get_multiplexer(const std::string& address);
+  bool has_recent_input(const std::string& address) const;
   // The delay until the next tick, which all pairs share so that their heartbeats form one batch.
   Duration get_tick_delay(Duration tick_interval) const;
 

@@ -1,5 +1,4 @@
-// The connection that a host's heartbeats of all pairs but pair 0 share.
-#include "protocol/channels.h"
+// The connection that a host's heartbeats of all pairs share.
 #include "simulation/tests/pair_scenario.h"
 
 namespace fencevol {
@@ -40,8 +39,7 @@ class PairHeartbeats : public PairScenario {
 TEST_F(PairHeartbeats, HostSendsOneBatchToAMonitorInEachInterval) {
   network.add_output_observer([this](const OutputBatch& batch) {
     if (&batch.source == &get_machine(Role::host, 0) &&
-        &batch.destination == &get_machine(Role::monitor, 0) &&
-        batch.channel != heartbeat_channel) {
+        &batch.destination == &get_machine(Role::monitor, 0)) {
       ++batch_count;
     }
   });
