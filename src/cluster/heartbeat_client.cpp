@@ -212,10 +212,12 @@ void HeartbeatClient::check_connection(MonitorId monitor) {
       link.multiplexer->reconnect_if_silent(get_link_timeout() / 2);
     }
   } else if (link.silent_tick_count > relay_tick_count && !is_overloaded) {
+    // A failover needs the reports of the targets, which are few.
+    const size_t client_count = is_host_ ? context_.cluster.hosts.size() : 1;
     if (link.multiplexer != nullptr) {
-      link.multiplexer->start_spare_attempts(relay_tick_count * get_tick_interval());
+      link.multiplexer->start_spare_attempts(relay_tick_count * get_tick_interval(), client_count);
     } else {
-      link.spare_streams->start_attempts({link.address, heartbeat_channel});
+      link.spare_streams->start_attempts({link.address, heartbeat_channel}, client_count);
     }
   }
 }

@@ -32,9 +32,9 @@ std::unique_ptr<Stream> Multiplexer::open_stream(PairIndex pair) {
   return create_stream(last_stream_id_, pair);
 }
 
-void Multiplexer::start_spare_attempts(Duration silence) {
+void Multiplexer::start_spare_attempts(Duration silence, size_t client_count) {
   if (loop_.get_time() - input_time_ >= silence) {
-    spare_streams_.start_attempts(endpoint_);
+    spare_streams_.start_attempts(endpoint_, client_count);
   }
 }
 

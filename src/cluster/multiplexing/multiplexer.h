@@ -16,7 +16,7 @@ class Multiplexer final : private MultiplexedStreams, private StreamHandler {
   std::unique_ptr<Stream> open_stream(PairIndex pair);
   // One silent stream may be due to its pair, so these act only if the connection has had no input
   // for `silence`.
-  void start_spare_attempts(Duration silence);
+  void start_spare_attempts(Duration silence, size_t client_count);
   void reconnect_if_silent(Duration silence);
   bool has_input_within(Duration duration) const;
 

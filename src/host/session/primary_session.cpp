@@ -50,11 +50,7 @@ void PrimarySession::set_view(const View& view) {
     address = view.get_target(entry.primary).address;
   }
   set_standby_addresses(view);
-  // The holder of an advisory lock reports progress without knowing that it is awaited.
-  if (shard_ != metadata_shard) {
-    max_skipped_ping_count_ =
-        std::clamp<size_t>(view.hosts.size() / full_rate_host_count, 1, max_ping_rate_divisor) - 1;
-  }
+  host_count_ = view.hosts.size();
   if (entry.epoch == epoch_ && address == primary_address_) {
     return;
   }
@@ -243,8 +239,10 @@ bool PrimarySession::needs_spare_stream() const {
          (is_established_ || !connection_->get_stream().is_established());
 }
 
+// The holder of an advisory lock reports progress without knowing that it is awaited.
 bool PrimarySession::can_skip_ping() {
-  return skipped_ping_count_ < max_skipped_ping_count_ && is_established_ &&
+  const size_t rate_divisor = std::min(host_count_ / full_rate_host_count, max_ping_rate_divisor);
+  return skipped_ping_count_ + 1 < rate_divisor && shard_ != metadata_shard && is_established_ &&
          unanswered_ping_count_ == 0 && connection_ping_count_ == 0 && delegate_.is_idle();
 }
 
@@ -270,7 +268,7 @@ void PrimarySession::check_liveness() {
     disconnect();
   } else if (connection_ping_count_ * ping_interval_ > context_.node.settings.fence_timeout / 2 &&
              needs_spare_stream()) {
-    spare_streams_.start_attempts({*primary_address_, get_shard_channel(shard_)});
+    spare_streams_.start_attempts({*primary_address_, get_shard_channel(shard_)}, host_count_);
   }
   send_message(delegate_.make_ping());
   open_standby_streams();

@@ -81,7 +81,7 @@ class PrimarySession final : public PrimarySender {
   TimePoint next_standby_time_;
   // Time is counted in pings, so that a pause of this process is not taken for silence.
   int unanswered_ping_count_ = 0;
-  size_t max_skipped_ping_count_ = 0;
+  size_t host_count_ = 0;  // Of the view.
   size_t skipped_ping_count_ = 0;
   int connection_ping_count_ = 0;  // Unanswered on the current connection.
   // By address, while a LargePing is due or unanswered: the sessions that fell silent with one.

@@ -3,7 +3,7 @@
 // stays silent for up to as long again as the outage lasted.
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "runtime/loop/event_loop.h"
 #include "runtime/net/idle_stream.h"
@@ -16,8 +16,10 @@ class SpareStreams {
   // `on_established`.
   SpareStreams(EventLoop& loop, Duration interval, AcceptHandler on_established);
 
-  // Does nothing while attempts are being made.
-  void start_attempts(const Endpoint& endpoint);
+  // Continues attempts that are being made. `client_count` processes use the peer: if they are
+  // many, the later attempts are further apart, because all of them may be connecting too.
+  void start_attempts(const Endpoint& endpoint, size_t client_count = 1);
+  // For when the peer has answered.
   void stop_attempts();
 
  private:
@@ -27,8 +29,10 @@ class SpareStreams {
   Duration interval_;
   AcceptHandler on_established_;
   Endpoint endpoint_;
-  std::deque<IdleStream> attempts_;  // Oldest first.
+  std::list<IdleStream> attempts_;  // Oldest first.
   TimePoint last_attempt_time_;
+  size_t attempt_count_ = 0;  // Since stop_attempts().
+  int rate_divisor_ = 1;
   std::unique_ptr<Timer> timer_;
 };
 
