@@ -15,11 +15,16 @@ constexpr Duration connect_timeout = 1s;
 // An overloaded primary would otherwise spend its time on handshakes that have been abandoned.
 constexpr Backoff handshake_backoff{connect_timeout, 8s};
 constexpr Duration silence_timeout = 4s;
-// An idle session pings less often in a larger pair, so that a shard gets about as many pings as
+// A larger pair has fewer idle pings and repeated reconnects, so that a shard gets about as many as
 // from this number of hosts. journal/heartbeat-batches.md has the measurements.
 constexpr size_t full_rate_host_count = 64;
-constexpr size_t max_ping_rate_divisor = 10;
+constexpr size_t max_rate_divisor = 10;
 constexpr int max_lost_large_ping_count = 2;
+
+int get_rate_divisor(size_t host_count) {
+  return static_cast<int>(
+      std::clamp<size_t>(host_count / full_rate_host_count, 1, max_rate_divisor));
+}
 
 }  // namespace
 
@@ -187,8 +192,10 @@ void PrimarySession::disconnect() {
   connection_.reset();
   retry_timer_->cancel();
   if (primary_address_) {
-    // After the longest delay, the primary does not yet count as unreachable.
-    const Backoff backoff{first_retry_limit, context_.node.settings.target_timeout / 4};
+    // After the longest delay of a small pair, the primary does not yet count as unreachable. The
+    // longer ones follow only an outage of about that length, and a new shard epoch ends them.
+    const Backoff backoff{first_retry_limit, context_.node.settings.target_timeout / 4 *
+                                                 get_rate_divisor(host_count_)};
     const uint64_t count = disconnect_count_++;
     retry_timer_->start(count == 0 ? 0s : backoff.get_delay(count - 1, context_.loop.get_random()));
   }
@@ -241,9 +248,9 @@ bool PrimarySession::needs_spare_stream() const {
 
 // The holder of an advisory lock reports progress without knowing that it is awaited.
 bool PrimarySession::can_skip_ping() {
-  const size_t rate_divisor = std::min(host_count_ / full_rate_host_count, max_ping_rate_divisor);
-  return skipped_ping_count_ + 1 < rate_divisor && shard_ != metadata_shard && is_established_ &&
-         unanswered_ping_count_ == 0 && connection_ping_count_ == 0 && delegate_.is_idle();
+  return std::cmp_less(skipped_ping_count_ + 1, get_rate_divisor(host_count_)) &&
+         shard_ != metadata_shard && is_established_ && unanswered_ping_count_ == 0 &&
+         connection_ping_count_ == 0 && delegate_.is_idle();
 }
 
 void PrimarySession::check_liveness() {
