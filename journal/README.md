@@ -85,6 +85,7 @@ are history; [docs/](../docs/) describes the present.
 - [early-write-back](early-write-back.md): Starting a flush before it is requested
 - [scale](scale.md): Operations outside the main job, large stores and many hosts
 - [separate-machines](separate-machines.md): The fleet job over a slow network, and a false exclusion there
+- [heartbeat-batches](heartbeat-batches.md): One connection for the heartbeats of all pairs, and fewer pings
 - [scale-out](scale-out.md): The rate of 1 to 32 pairs on separate machines, and what limits it
 
 ## Tools and packaging

@@ -9,3 +9,53 @@ On one machine all pairs share one disk and no link, so adding pairs adds nothin
 2. Does the rate grow linearly up to 16 pairs, with the fleet's skew? Smallest cluster: 16 pairs, whose parts first
    run the smaller sizes.
 3. Do 1,024 hosts and 32 pairs carry 1,000,000 ops/s through the loss of a target, a pair, a machine of hosts and the leader?
+
+The current figures are in docs/performance-machines.md. Question 3 depended on 2, which was missed, so the larger cluster was never started. Its size ran
+on the machines of question 2 instead, at a third of the rate.
+
+## Crossing machines with every read verified
+
+| Option for the shared disk | Result |
+|---|---|
+| Each machine records its history, and a later check allows for the clocks' offsets | Not built: a second checker, and 40 MB of history a minute |
+| HAProxy relays the NBD sockets | A host rightly treats a proxy as write-through, which changes the workload |
+| **A relay of our own, to one generator** | Chosen. The existing online checker has one clock. It costs the shared disk a round trip |
+
+The first run found a bug that no local test had: four running hosts were fenced for a silence of 19 to 30 s, which was the age of the cluster. A monitor that has not
+yet heard a process reports its own uptime, and only a rejoin reset that timer. It needs a first join whose other heartbeats are slower than the leader's commit.
+
+## Where the curve bends
+
+Rates are for each pair, in 1,000 ops/s.
+
+| Guess | Test | Result |
+|---|---|---|
+| Something in fencevol grows with the size | 1, 2, 4 and 8 pairs at once, on different machines | 80, 20, 20 and 35, with a p99 limit of 250 ms. The size did not order them; the steal of their worst target did |
+| The machines differ | The same 16 pairs of machines, each as its own cluster | 50 to 120, mean 76. Together they carried 30 |
+| The shared disk's pair | `--balance` | Still 30. A target with 4.3 cores of steal came first |
+| Slow machines, and [pings](heartbeat-batches.md#pings) | Targets on the half with the least steal, and fewer pings | Still 30. Now the shared disk's pair had the backlog, and the steal had moved to selected machines |
+| A stall on any one link | The echoes of every step | Right: 57 of 66 backlogs, against 19 of 153 other steps. One such link had 0.4 cores of steal and sent only 60 MB/s |
+
+Selected machines together with `--balance` were not run on 16 pairs. The echoes share the tunnel with the load, so they do not show whether our bursts cause its stalls;
+[paced `iperf3` has them too](separate-machines.md#telling-the-product-from-the-network). The measure is also harsher for more pairs: each is one more chance of a stall in a step,
+and 1% of the writes decide. Its limit was raised from 250 to 500 ms after the first row, because steps that completed 99.9% of their rate had crossed it.
+
+What is ours remains: one disk cannot spread over pairs, and placement does not know a pair's speed.
+
+## 1,024 hosts and 32 pairs
+
+Every attempt is listed.
+
+| Attempt | Result | Consequence |
+|---|---|---|
+| 1 | Started in 16 s. An unpaced prefill of 512 MiB from each machine got running hosts fenced on 8 of 32 machines | Not traced, because the next attempts did not get that far. The later ones prefill less |
+| 2 | Hosts of attempt 1 were still running, with the same cluster id. The monitors rightly refused to serve | Void |
+| 3 | The start had not ended after 40 s. The monitors' main threads and tunnels were saturated | [Pair 0 joins the batch](heartbeat-batches.md) |
+| 4, with heartbeats every 200 ms | The start had not ended after 3 minutes. One host had 118 sockets in SYN-SENT to the targets of pair 0 | Spare connections slow down with the number of hosts |
+| 5 | Started in 18 s. One machine with 54% steal had its hosts fenced in the prefill | Its hosts and those of one more went to other machines. A lower rate and less data |
+| 6 | Started in 10 s, carried 320,000 ops/s, and survived the loss of a target. During the loss of a pair, two running hosts were fenced in other pairs, on the machine with the most steal (4.5 cores). Their attachments became stale, which ended the run; the script cut off the generator's own message | Reconnects to a dead primary slow down with the number of hosts |
+
+Attempt 4 was a congestion collapse of our own making. A silent session opens a spare connection at every heartbeat interval and keeps 16, each of which repeats its SYN. That is right
+for one host behind a cut. When 7,000 sessions do it, the SYNs are the outage.
+
+`disk create` visited the pairs in turn. With 32 creators and 16 pairs, creating and prefilling 20,000 disks took 108 s, and 77 s with concurrent pairs, in one run each and with other machines for the targets. A pair still inserts one disk at a time.

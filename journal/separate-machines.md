@@ -1,6 +1,6 @@
 # The fleet job on separate machines
 
-The current figures and the method are in docs/performance-machines.md. Pairs are the median and the
+This entry is about one pair; [scale-out](scale-out.md) continues it. Two values in a cell are the median and the
 worst of 16 machines, in ms.
 
 ## Telling the product from the network
@@ -118,3 +118,71 @@ fenced a host.
 | A target is killed | Its shards serve again after 50 to 90 ms. The longest stall is 0.19 s on 10 machines. The other 6 already had a backlog of up to 7 s, which cleared within about 2 s. |
 | It returns | The resync shares the saturated link and is unfinished after 2 min; saved writes stall for up to 12 s. That period includes a 10 s partition of the resyncing target. |
 | A machine with 4 hosts is cut off | They are fenced 1.7 s after their last heartbeat, and its 150 disks open elsewhere 0.5 s later. The other machines then read all their data back correctly. |
+
+## The series at 9959c16
+
+It was the published one until there were several pairs.
+
+### Method
+
+| Machines (AMD EPYC) | Cores | Runs |
+|---|---|---|
+| 2 | 8 | A target, with a store of 16 GiB on its own virtual disk |
+| 3 | 2 | A monitor |
+| 16 | 4 | Four hosts with `host.cache_size = "256M"`, and one generator |
+
+All other settings are the defaults. The 16 generators start within 1 s:
+
+```
+fencevol-bench run fleet --socket SOCKET... --config cluster.toml --state fleet.state \
+    --shares 16 --share-index INDEX --rate RATE --warmup 4 --duration 20
+```
+
+Migrations and the shared disk stay within one machine's hosts. A pair such as `5.6; 6.6` gives the
+median and the worst of the 16 machines. *Echo* is the round trip of one byte over TCP, measured
+during the same run. *Steal* is the processor time that the hypervisor withheld from a target's
+machine, in cores, for the worse of the two.
+
+### Latency against load
+
+Each row is one run, and times are in ms. Compaction had not started in the first run at 40,000.
+
+| Offered ops/s | Achieved | Saved write p50 | p99 | p99.9 | Echo between the targets: p50, p99 | Sent by a target, MB/s | Steal |
+|---|---|---|---|---|---|---|---|
+| 30,000, for 60 s | 30,000 | 8.7; 13 | 82; 87 | 156; 279 | 3.7, 17 | 50 | 0.8 |
+| 40,000 | 40,000 | 5.6; 6.6 | 15; 18 | 94; 114 | 2.1, 6.5 | 65 | 0.0 |
+| 40,000 | 39,900 | 15; 23 | 468; 549 | 579; 1,040 | 5.4, 107 | 65 | 0.5 |
+| 50,000 | 49,900 | 6.0; 7.3 | 193; 207 | 312; 325 | 2.4, 27 | 79 | 0.0 |
+| 60,000 | 59,400 | 25; 44 | 575; 638 | 789; 1,140 | 6.9, 274 | 93 | 0.5 |
+| 80,000, for 15 s: overload | 77,700 | 402; 445 | 3,660; 4,760 | 3,930; 5,170 | 34, 312 | 108 | 0.3 |
+
+At 60,000 ops/s the backlog stayed under 1.6 s. That rate is not dependable: two of the three fault
+runs at 40,000 had a backlog of 3.1 and 4.5 s before their fault.
+
+### An added round trip
+
+At 20,000 ops/s, in the order of the runs. Every machine delays what it sends by 0.25 ms.
+
+| Added round trip | Saved write p50 | p99 | Echo p50: from a host, between the targets | Steal |
+|---|---|---|---|---|
+| 0 | 6.5; 9.8 | 27; 41 | 2.1, 2.6 | 0.5 |
+| 0.5 ms | 8.7; 12 | 22; 28 | 3.1, 3.8 | 0.7 |
+| 0 | 5.8; 8.8 | 22; 28 | 2.2, 2.1 | 0.2 |
+| 0.5 ms | 12; 22 | 385; 474 | 3.8, 5.1 | 1.1 |
+| 0 | 30; 63 | 2,000; 2,530 | 3.2, 6.4 | 2.2 |
+| 0.5 ms | 8.2; 11 | 39; 45 | 3.1, 3.6 | 0.3 |
+
+In the four runs with less than one core of steal, the delay lengthened the echoes by 1.0 and 1.4 ms
+rather than 0.5, and the median saved write by their sum, 2.3 ms. Its effect on the p99 is smaller
+than the network's variation.
+
+### What limits it
+
+| Figure | Limit | Evidence |
+|---|---|---|
+| Median | Two round trips: host to primary, and primary to backup | In those four runs it is the sum of the two echoes and 1.5 to 1.8 ms. With one target down it is 3.4 to 3.9 ms at 30,000 ops/s, against 6 to 8 with two |
+| Tail | Stalls of the link between the targets | In six runs, all 13 seconds in which most machines stalled for over 60 ms had an echo above 30 ms, against 9 of the other 141. The link has such stalls without fencevol |
+| Rate | The bandwidth of that link | A target sends 1.5 KB for each operation, nearly all to its peer. At 80,000 ops/s it sent what `iperf3` does. 150,000 would need about 225 MB/s in each direction |
+
+At 80,000 ops/s a target uses 2.7 cores and writes 410 MB/s to its disk, and four hosts use 0.3 to
+0.6 cores together.

@@ -12,7 +12,6 @@ from typing import Any
 
 import layout
 import probes
-from barrier import receive_value
 from layout import Node
 
 # A relay has one thread.
@@ -144,10 +143,14 @@ class Machine:
             print(line, file=self.processes[name].stdin, flush=True)
 
     def receive_answers(self, names: Sequence[str] = ()) -> dict[str, Any]:
-        return {
-            name: receive_value(self.processes[name].stdout, f"the {name} generator")
-            for name in names or self.generator_sockets
-        }
+        return {name: self.receive_answer(name) for name in names or self.generator_sockets}
+
+    def receive_answer(self, name: str) -> Any:
+        line = self.processes[name].stdout.readline()
+        if line.startswith("{"):
+            return json.loads(line)
+        self.processes[name].communicate()  # It logs its error after its report.
+        raise RuntimeError(f"the {name} generator has failed; see its log")
 
     def stop_generators(self) -> None:
         for name in self.generator_sockets:

@@ -75,6 +75,7 @@ void run_relay(const RelayOptions& options) {
                           [&copiers, copier] { copiers.erase(copier); });
   };
   std::vector<std::unique_ptr<Listener>> listeners;
+  listeners.reserve(options.socket_paths.size() + options.forwards.size());
   for (uint32_t index = 0; index < options.socket_paths.size(); ++index) {
     listeners.push_back(take_value(
         loop.listen({options.address, index}, [&, index](std::unique_ptr<Stream> stream) {
