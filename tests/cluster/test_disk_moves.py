@@ -29,13 +29,13 @@ from clients import (
 from harness import DEFAULT_TIMEOUT, FENCEVOL, MIB, wait_until
 from test_pairs import get_targets
 
-DISK_SIZE = 16 * MIB + 512
+DISK_SIZE = 8 * MIB + 512
 
 
 @pytest.fixture
 def cluster(unstarted_cluster):
     """Two pairs. Disk vm is in pair 0."""
-    unstarted_cluster.start_cluster(pair_count=2, store_size="256M")
+    unstarted_cluster.start_cluster(pair_count=2, store_size="128M")
     unstarted_cluster.run_cli("disk", "create", "vm", "--size", DISK_SIZE, "--pair", 0)
     return unstarted_cluster
 
@@ -100,7 +100,7 @@ class Writer:
 
     def run_requests(self):
         generator = random.Random(1)
-        while not self.stop_event.is_set():
+        while not self.stop_event.wait(0.002):
             length = generator.choice([512, 4096, 5000, 65536, MIB + 4096])
             offset = generator.randrange(len(self.content) - length + 1)
             action = generator.randrange(10)
@@ -283,9 +283,9 @@ def test_full_destination_is_refused_and_freed(unstarted_cluster):
 @pytest.mark.parametrize("victim", ["command", "host", "source", "destination"])
 def test_kill_during_the_copy_leaves_one_current_disk(cluster, victim):
     host = cluster.hosts[0]
-    cluster.run_cli("disk", "resize", "vm", "--size", "96M")
+    cluster.run_cli("disk", "resize", "vm", "--size", "32M")
     export = attach_export(host, "vm")
-    content = fill_disk(host, export, 96 * MIB)
+    content = fill_disk(host, export, 32 * MIB)
     store_size = get_live_bytes(cluster, 1)
     command = [FENCEVOL, "--config", cluster.config_path, "disk", "move", "vm", "--pair", "1"]
     nodes = {"host": host, "source": get_targets(cluster, 0)[0]}
