@@ -199,7 +199,9 @@ def test_fence_before_the_restart_loses_the_write_and_spares_the_newer_one(clust
     run_qemu_io(other_host, new_export, "read -P 2 0 4k")
 
 
-@pytest.mark.parametrize("damage", ["removed", "copied", "truncated", "flipped", "overwritten"])
+@pytest.mark.parametrize(
+    "damage", ["removed", "copied", "truncated", "flipped", "overwritten", "old_chunks"]
+)
 def test_damaged_or_outdated_log_is_not_drained(cluster, damage):
     host, disk = cluster.hosts[0], cluster.create_disk()
     export, handle = attach_and_write(host, disk)
@@ -219,6 +221,8 @@ def test_damaged_or_outdated_log_is_not_drained(cluster, damage):
             os.truncate(path, len(content) // 2)
         elif damage == "flipped":
             path.write_bytes(content.replace(b"\3" * 4096, b"\3" * 4095 + b"\2"))
+        elif damage == "old_chunks":
+            path.write_bytes(old_files[path])
     for path, content in old_files.items() if damage == "overwritten" else []:
         path.write_bytes(content)
     host.start_process()

@@ -179,6 +179,7 @@ Result<std::vector<std::vector<LoggedBlock>>> read_chunks(const NodeContext& con
                                                           const Head& head,
                                                           std::vector<Chunk>& chunks) {
   std::vector<std::vector<LoggedBlock>> blocks(head.shard_count);
+  uint64_t checksum_sum = 0;
   for (uint32_t index = 0; index < head.chunk_count; ++index) {
     Result<Chunk> mapping = Chunk::map_chunk(context, index);
     if (!mapping) {
@@ -198,7 +199,12 @@ Result<std::vector<std::vector<LoggedBlock>>> read_chunks(const NodeContext& con
         return make_error(ErrorCode::corruption, "slot {} of chunk {} is damaged", slot, index);
       }
       blocks[entry.shard].push_back({&entry, chunk.get_data(slot)});
+      checksum_sum += entry.checksum;
     }
+  }
+  // P1: an entry that has since been freed would overwrite the saved writes that followed it.
+  if (checksum_sum != head.checksum_sum && checksum_sum != head.next_checksum_sum) {
+    return make_error(ErrorCode::corruption, "its chunks and its head are of different times");
   }
   return blocks;
 }

@@ -176,7 +176,7 @@ CrashLog::SlotId CrashLog::publish_entry(ShardId shard, crash_log::Entry entry, 
   entry.serial = 0;
   crash_log::Entry& stored = chunk.mapping.get_entry(slot);
   stored = entry;
-  store_in_order(stored.serial, last_serial_);
+  store_serial(stored, last_serial_);
   return first_free_chunk_ * max_chunk_slot_count + slot + 1;
 }
 
@@ -187,9 +187,18 @@ void CrashLog::free_slot(SlotId slot) {
   const uint32_t chunk_index = (slot - 1) / max_chunk_slot_count;
   const auto slot_index = static_cast<uint16_t>((slot - 1) % max_chunk_slot_count);
   Chunk& chunk = chunks_[chunk_index];
-  store_in_order(chunk.mapping.get_entry(slot_index).serial, 0);
+  store_serial(chunk.mapping.get_entry(slot_index), 0);
   chunk.free_slots.push_back(slot_index);
   first_free_chunk_ = std::min(first_free_chunk_, chunk_index);
+}
+
+void CrashLog::store_serial(crash_log::Entry& entry, uint64_t serial) {
+  crash_log::Head& head = get_head(*head_);
+  const uint64_t sum =
+      serial != 0 ? head.checksum_sum + entry.checksum : head.checksum_sum - entry.checksum;
+  store_in_order(head.next_checksum_sum, sum);
+  store_in_order(entry.serial, serial);
+  store_in_order(head.checksum_sum, sum);
 }
 
 bool CrashLog::add_chunk() {

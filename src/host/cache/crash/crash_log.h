@@ -59,6 +59,8 @@ class CrashLog {
   // `data` has block_size bytes.
   SlotId publish_entry(ShardId shard, crash_log::Entry entry, ByteView data);
   void free_slot(SlotId slot);
+  // Publishes `entry`, or frees it if `serial` is zero.
+  void store_serial(crash_log::Entry& entry, uint64_t serial);
   bool add_chunk();
   void abandon_log(const Error& error);
   crash_log::ShardRecord& get_shard_record(ShardId shard) const {

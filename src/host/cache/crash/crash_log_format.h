@@ -35,6 +35,10 @@ struct Head {
   uint64_t shard_count = 0;
   uint64_t chunk_count = 0;
   uint64_t drain_count = 0;  // Of the drains that have started.
+  // The sum of the published entries' checksums, which binds the chunks' content to the head's.
+  // They differ only while an entry is published or freed, and the chunks then match either.
+  uint64_t checksum_sum = 0;
+  uint64_t next_checksum_sum = 0;
 };
 
 struct ShardRecord {
