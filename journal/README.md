@@ -121,6 +121,7 @@ are history; [docs/](../docs/) describes the present.
 - [review-old-disks](review-old-disks.md): A second reading of the exact floor, cold starts, store faults and their tests
 - [review-audit](review-audit.md): A second reading of the changes before the final audit
 - [review-overrides](review-overrides.md): Overrides, quotas, metadata repair and client guards, where they meet
+- [review-recovery](review-recovery.md): Aimed histories against the crash log, resumption, moves and spares
 - [review-upgrade](review-upgrade.md): Interrupted upgrades from 0.2.0, power cuts and store replacements on real processes
 - [audit-specifications](audit-specifications.md): The code against the documents of what it relies on
 - [audit-manual](audit-manual.md): Paths to lost data in the defaults, limits and recipes
@@ -511,3 +512,5 @@ are history; [docs/](../docs/) describes the present.
 - [K670](bugs/K670-handover-after-a-lost-write.md): A handover succeeds after a plain source, or that of a shared disk, has lost a write
 - [K671](bugs/K671-reused-alias-admits-an-old-client.md): A reused alias admits the client of its previous token
 - [K672](bugs/K672-restore-misses-a-change.md): `attach --after` misses three changes of a disk
+- [K680](bugs/K680-older-crash-log.md): An older content of the crash log overwrites saved data, or hides a lost write
+- [K681](bugs/K681-stale-client-of-a-moved-disk.md): A stale plain client is admitted to a disk that has moved

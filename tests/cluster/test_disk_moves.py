@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import subprocess
 import threading
 
@@ -23,8 +24,10 @@ from clients import (
     QemuClient,
     assert_refused_after_reconnect,
     assert_same_bytes,
+    connect_handle,
     open_disk,
     read_range,
+    run_qemu_io,
 )
 from harness import DEFAULT_TIMEOUT, FENCEVOL, MIB, wait_until
 from test_pairs import get_targets
@@ -211,6 +214,27 @@ def test_stale_plain_client_stays_stale(cluster):
         assert_refused_after_reconnect(client, host)
     verify_disk(host, "vm", b"\1" * 4096)
     assert "stale" in run_refused(host, "attach", "--from", "plain", "vm")
+
+
+def test_stale_plain_client_is_refused_after_its_host_has_lost_the_registry(cluster):
+    """Only the summary in the source pair lists this process, and that pair answers last."""
+    host = cluster.hosts[1]
+    move_disk(cluster, 1)
+    handle = connect_handle(host, "vm")
+    handle.pwrite(b"\1" * 4096, 0)
+    host.kill_process()
+    shutil.rmtree(cluster.get_runtime_directory(host))
+    cluster.run_cli("host", "fence", host.name)
+    move_disk(cluster, 0)
+    for target in get_targets(cluster, 1):
+        target.pause_process()
+    host.start_process()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        refusal = executor.submit(open_refused_export, host, "vm")
+        run_qemu_io(host, "vm", "read -P 0 1M 4k")  # A new process does not wait for the source.
+        for target in get_targets(cluster, 1):
+            target.resume_process()
+        assert "is stale" in refusal.result()
 
 
 def test_clone_is_flattened_and_its_template_is_refused(cluster):

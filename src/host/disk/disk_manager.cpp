@@ -527,6 +527,7 @@ class DiskManagerImpl final : public DiskManager {
     }
     gate->apply_record(*header);
     disk.info.is_write_through = header->is_write_through;
+    disk.info.former_pairs = header->former_pairs;
     if (is_shutting_down_) {
       co_return make_error(ErrorCode::unavailable, "the host is shutting down");
     }

@@ -17,6 +17,7 @@
 #include "host/disk/catalog/snapshot_requests.h"
 #include "host/disk/disk_limits.h"
 #include "host/disk/disk_range.h"
+#include "host/disk/pair_mask.h"
 #include "protocol/export_name.h"
 
 namespace fencevol {
@@ -31,6 +32,7 @@ struct DiskInfo {
   bool is_snapshot = false;       // It is read-only, and `name` is DISK@SNAPSHOT.
   bool is_write_through = false;  // Known only to a handle and a DiskDescription.
   bool is_incoming = false;       // The unfinished copy of a move. Only list_disks() returns one.
+  PairMask former_pairs;          // As in DiskHeader. Known only to a handle.
 };
 
 // `single_writer`: one client at a time can write, on all hosts together.

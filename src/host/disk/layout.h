@@ -17,6 +17,7 @@
 #include "host/disk/catalog/catalog_entry.h"
 #include "host/disk/disk_limits.h"
 #include "host/disk/disk_manager.h"
+#include "host/disk/pair_mask.h"
 #include "protocol/stamp_table.h"
 
 namespace fencevol {
@@ -195,6 +196,7 @@ struct DiskHeader {
   bool is_write_through = false;
   DiskLimits limits;
   uint64_t limits_revision = 0;
+  PairMask former_pairs;  // The sources of its moves.
 };
 
 // A header block also holds a copy of the disk's CatalogEntry, from which a lost page is rebuilt.

@@ -251,14 +251,20 @@ Status ClientRegistry::check_client(const ProcessIdentity& client, const DiskInf
   return {};
 }
 
+// P7: an open record counts too. The name is in another pair, so this host is fenced in this one,
+// and has yet to learn of it.
 bool ClientRegistry::may_reconnect_by_name(const ProcessIdentity& client,
                                            uint32_t name_checksum) const {
   return untrusted_processes_.contains(client) ||
          std::any_of(records_.lower_bound({client, 0}), records_.upper_bound({client, UINT64_MAX}),
                      [name_checksum](const auto& entry) {
-                       return entry.second.state != ClientState::open &&
-                              entry.second.name_checksum == name_checksum;
+                       return entry.second.name_checksum == name_checksum;
                      });
+}
+
+bool ClientRegistry::may_lack_record(const ProcessIdentity& client) const {
+  return !(evidence_status_ && *evidence_status_) &&
+         client.start_time <= context_.runtime.get_process_identity().start_time;
 }
 
 // P7: an open record counts too, because a host that has crashed leaves it so.

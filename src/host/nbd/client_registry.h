@@ -60,7 +60,9 @@ class ClientRegistry {
   // `disk`. `probe_disk` waits for that host's close, as DiskManager::probe_disk() does.
   Task<Status> check_other_hosts(ProcessIdentity client, DiskInfo disk,
                                  Callback<Callback<Status>> probe_disk) const;
-  // `registry` is this host's for another pair, from which a deleted disk's name may have come.
+  // Whether `client` may have used an earlier host process, whose file no evidence has verified.
+  bool may_lack_record(const ProcessIdentity& client) const;
+  // `registry` is this host's for another pair, from which a disk or its name may have come.
   void add_other_pair(const ClientRegistry& registry) { other_pairs_.push_back(&registry); }
   void set_region_reader(RegionReader read_region) { read_region_ = read_region; }
   // Null if there is no record. It is valid until the record's last handle is removed.

@@ -2,12 +2,14 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "host/nbd/pair_router.h"
 #include "runtime/marker_reader.h"
 
 namespace fencevol::nbd {
 namespace {
 
 constexpr Duration traits_poll_interval = 5ms;
+constexpr Duration evidence_poll_interval = 20ms;
 
 uint64_t compute_process_key(const ProcessIdentity& process) {
   return compute_marker_offset(/*socket_path=*/"", process);
@@ -92,7 +94,8 @@ Task<Status> DiskSession::open_attachment(AttachmentTable& attachments, Attachme
   co_return {};
 }
 
-Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool is_application) {
+Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool is_application,
+                                    PairRouter* router) {
   if (Status status = check_client_identity(); !status) {
     co_return status;
   }
@@ -146,6 +149,8 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
   if (const WriterState* state = registry_.find_writer_state(*client_, disk->id)) {
     co_await await_callback(
         [&](auto done) { handle_->wait_for_closed_handles(*state, std::move(done)); });
+  } else if (router != nullptr) {
+    co_await wait_for_former_pairs(*router);
   }
 
   // During the open, another host may have opened the disk, or the name may have changed its disk.
@@ -154,7 +159,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
   if (status && is_reopen && registry_.find_writer_state(*client_, disk->id) == nullptr) {
     increment_counter<"nbd.reopen_became_open">();
     co_await close_handle();
-    co_return co_await open_disk(disks, std::move(name), is_application);
+    co_return co_await open_disk(disks, std::move(name), is_application, router);
   }
   if (status) {
     status = registry_.add_handle(*client_, handle_->get_info());
@@ -195,6 +200,24 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
     co_await close_disk(CloseReason::disconnect);
   }
   co_return status;
+}
+
+// P7: if the runtime directory is lost, only the summary in a former pair of the disk lists the
+// clients that have lost writes to it there. The reference makes the host join that pair.
+Task<> DiskSession::wait_for_former_pairs(PairRouter& router) {
+  for (uint32_t index = 0; index < max_pair_count; ++index) {
+    const auto pair_index = static_cast<PairIndex>(index);
+    PairReference pair;
+    while (handle_->get_info().former_pairs.has_pair(pair_index) && !is_client_closed_()) {
+      if (index < router.list_pairs().size()) {
+        if (!router.get_pair(pair_index).get_registry().may_lack_record(*client_)) {
+          break;
+        }
+        pair = router.get_pair(pair_index).acquire_reference();
+      }
+      co_await sleep_for(registry_.get_loop(), evidence_poll_interval);
+    }
+  }
 }
 
 // Once the master has the nesting locks, the release of an outer lock probes this host. An earlier

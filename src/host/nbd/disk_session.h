@@ -12,6 +12,8 @@
 
 namespace fencevol::nbd {
 
+class PairRouter;
+
 enum class CloseReason : uint8_t {
   disconnect,  // The client's record is removed with its last handle, unless it awaits a reopen.
   clean_stop,  // The disk is reserved, and the record is suspended with its last handle.
@@ -27,7 +29,9 @@ class DiskSession {
   // The session is the host's own, for a client that has yet to reconnect.
   void mark_host_reopen() { is_host_reopen_ = true; }
   // Opens the disk and records the client, or does neither. Cancel it only when the epoch ends.
-  Task<Status> open_disk(DiskManager& disks, std::string name, bool is_application = false);
+  // `router` may be null if the client has a record for the disk.
+  Task<Status> open_disk(DiskManager& disks, std::string name, bool is_application = false,
+                         PairRouter* router = nullptr);
   // The same for an attachment, whose client gets no record as a process. `min_start_time` is set
   // if an alias has named the token.
   Task<Status> open_attachment(AttachmentTable& attachments, AttachmentKey key,
@@ -84,6 +88,8 @@ class DiskSession {
   Status check_alias_client(ClientToken token, uint64_t min_start_time) const;
   // Fails if the client is stale for `disk`, or has closed.
   Task<Status> check_open(DiskInfo disk);
+  // Also returns if the client closes.
+  Task<> wait_for_former_pairs(PairRouter& router);
   Task<Status> track_outer_locks();
   // Returns none if the client closes first.
   Task<std::vector<std::string>> read_arguments(ProcessIdentity process);

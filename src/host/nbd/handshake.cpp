@@ -495,7 +495,8 @@ Task<Status> Handshake::open_disk(DiskManager& disks) {
     co_return co_await session_.open_attachment(option_->pair->get_attachments(), key,
                                                 option_->min_start_time);
   }
-  co_return co_await session_.open_disk(disks, std::move(name), has_application_commands_);
+  co_return co_await session_.open_disk(disks, std::move(name), has_application_commands_,
+                                        &router_);
 }
 
 void Handshake::enter_transmission(const std::string& export_name) {

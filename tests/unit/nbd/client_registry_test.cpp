@@ -72,6 +72,22 @@ TEST_F(ClientRegistryTest, DistinguishesProcessesThatShareAPid) {
   EXPECT_TRUE(registry->check_client({client.pid, client.start_time + 1}, disk));
 }
 
+// The disk has moved, and the host has yet to learn that it is fenced in the source.
+TEST_F(ClientRegistryTest, ClientThatIsOpenInTheSourceIsStaleInTheDestination) {
+  const ProcessIdentity client = start_client();
+  const auto destination =
+      ClientRegistry::open_registry(simulator.start_process("host-1").get_context()).value();
+  destination->apply_evidence(ClientEvidence{.epoch = HostEpoch{1}});
+  destination->add_other_pair(*registry);
+  const DiskInfo moved_disk{.id = 7, .name = disk.name};
+  const Status status = destination->check_client(client, moved_disk);
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::stale);
+  EXPECT_TRUE(destination->check_client(client, {.id = 8, .name = "other"}));
+  destination->add_moved_client(client, moved_disk, {}, OpenHistory{});
+  EXPECT_TRUE(destination->check_client(client, moved_disk));
+}
+
 TEST_F(ClientRegistryTest, AnotherHostWaitsForTheCloseOfADetachedClient) {
   static Bytes file;
   static constexpr RegionFunctions functions{

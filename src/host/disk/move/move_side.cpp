@@ -213,6 +213,7 @@ Task<Status> MoveSide::flush_writes() {
 Task<Status> MoveSide::write_header(DiskHeader header, std::vector<ClientToken> tokens) {
   moved_tokens_ = std::move(tokens);
   header.id = entry_.id;
+  header.former_pairs.add_pair(entry_.move->source);
   const Result<DiskHeader> written =
       co_await catalog_.update_header(entry_.id, [&header](DiskHeader& value) { value = header; });
   co_return written.map([](const DiskHeader&) {});
