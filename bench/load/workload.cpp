@@ -1,6 +1,7 @@
 #include "bench/load/workload.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fencevol::bench {
 namespace {

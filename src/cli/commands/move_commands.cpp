@@ -1,5 +1,7 @@
 #include "cli/commands/move_commands.h"
 
+#include <fmt/ranges.h>
+
 #include "base/config_loader.h"
 #include "base/units.h"
 #include "cli/commands/disk_commands.h"

@@ -277,9 +277,8 @@ class DiskManagerImpl final : public DiskManager {
       open_disks_.commit_writes(resource.disk_id, std::move(answer));
     } else if (resource.lock_namespace == AdvisoryNamespace::application) {
       open_disks_.wait_for_lock_releases(resource.disk_id, nullptr, std::move(answer));
-    } else if (moves_.handle_probe(resource)) {
-      answer();
-    } else if (resource.lock_namespace == AdvisoryNamespace::disk_maintenance) {
+    } else if (!moves_.handle_probe(resource) &&
+               resource.lock_namespace == AdvisoryNamespace::disk_maintenance) {
       // Only the probe of get_nesting_resource() needs this wait.
       open_disks_.wait_for_ending_clients(std::move(answer));
     } else {

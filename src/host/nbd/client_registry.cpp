@@ -496,7 +496,7 @@ void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_
 void ClientRegistry::add_moved_client(const ProcessIdentity& client, const DiskInfo& disk,
                                       WriterState writer, std::optional<OpenHistory> history) {
   records_[{client, disk.id}] = {history ? ClientState::suspended : ClientState::stale,
-                                 compute_name_checksum(disk.name), history, std::move(writer)};
+                                 compute_name_checksum(disk.name), history, writer};
 }
 
 void ClientRegistry::forbid_resume(const ProcessIdentity& client, uint64_t disk_id) {

@@ -80,7 +80,7 @@ Task<PairRouter::SearchResult> PairRouter::search_pairs(std::vector<PairIndex> c
         unchecked_pairs.push_back(pair);
       } else if (!result && (disk || result.error().code == ErrorCode::not_found)) {
         // A pair that has failed otherwise may have the disk.
-        result = disk.map([&pair](const DiskInfo&) { return pair; });
+        result = disk.map([&pair](const DiskInfo&) { return PairReference(pair); });
       }
       answered.notify_all();
     });

@@ -59,8 +59,8 @@ Status validate_disk_name(std::string_view name) {
 
 Result<SnapshotName> parse_snapshot_name(std::string_view text) {
   const size_t separator = text.rfind('@');
-  const SnapshotName name{std::string(text.substr(0, separator)),
-                          std::string(text.substr(separator + 1))};
+  SnapshotName name{std::string(text.substr(0, separator)),
+                    std::string(text.substr(separator + 1))};
   if (const Status status = validate_stored_disk_name(name.disk); !status) {
     return forward_error(status);
   }
