@@ -99,7 +99,14 @@ bool Primary::has_excess_quota() const {
 
 bool Primary::has_space_for(const WriteBlocks& write) const {
   const uint64_t free_count = subtract_saturating(get_quota(), get_live_block_count());
-  if (uncommitted_bytes_ / block_size + write.blocks.size() <= free_count) {
+  const uint64_t max_new_count = uncommitted_bytes_ / block_size + write.blocks.size();
+  if (max_new_count <= free_count) {
+    return true;
+  }
+  // The metadata shard keeps almost no free quota, so this bound spares most of its writes the
+  // scan.
+  const uint64_t available_count = free_count + get_obtainable_block_count();
+  if (max_new_count <= available_count) {
     return true;
   }
   std::set<BlockIndex> new_blocks;
@@ -120,7 +127,7 @@ bool Primary::has_space_for(const WriteBlocks& write) const {
       add_new_blocks(*uncommitted);
     }
   }
-  return new_blocks.size() <= free_count + get_obtainable_block_count();
+  return new_blocks.size() <= available_count;
 }
 
 void Primary::request_quota(uint64_t block_count) {
