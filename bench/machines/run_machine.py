@@ -19,7 +19,7 @@ from typing import Any
 import layout
 import probes
 from barrier import Barrier
-from machine import Machine
+from machine_processes import Machine
 
 FAULT_DELAY_SECONDS = 1
 RECOVERY_STEP_SECONDS = 5
