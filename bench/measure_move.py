@@ -15,7 +15,11 @@ from pathlib import Path
 
 from time_operations import FENCEVOL, Cluster, run_command
 
-LOADS = {"closed": None, "2,000 writes/s": ["--rate_iops=2000"], "unlimited": []}
+LOADS: dict[str, list[str] | None] = {
+    "closed": None,
+    "2,000 writes/s": ["--rate_iops=2000"],
+    "unlimited": [],
+}
 
 
 def make_fio_command(uri: str, *options: str) -> list[str]:
@@ -24,8 +28,8 @@ def make_fio_command(uri: str, *options: str) -> list[str]:
 
 
 def time_move(cluster: Cluster, disk: str, pair: int) -> str:
-    command = [FENCEVOL, "--config", cluster.directory / "cluster.toml", "disk", "move", disk,
-               "--pair", str(pair)]
+    command = [str(FENCEVOL), "--config", str(cluster.directory / "cluster.toml"), "disk", "move",
+               disk, "--pair", str(pair)]
     start_time = time.monotonic()
     output = subprocess.run(command, check=True, capture_output=True, text=True).stderr
     summary = re.findall(r"has moved.*: (.*)", output)[0]

@@ -53,9 +53,13 @@ Every attempt is listed.
 | 3 | The start had not ended after 40 s. The monitors' main threads and tunnels were saturated | [Pair 0 joins the batch](heartbeat-batches.md) |
 | 4, with heartbeats every 200 ms | The start had not ended after 3 minutes. One host had 118 sockets in SYN-SENT to the targets of pair 0 | Spare connections slow down with the number of hosts |
 | 5 | Started in 18 s. One machine with 54% steal had its hosts fenced in the prefill | Its hosts and those of one more went to other machines. A lower rate and less data |
-| 6 | Started in 10 s, carried 320,000 ops/s, and survived the loss of a target. During the loss of a pair, two running hosts were fenced in other pairs, on the machine with the most steal (4.5 cores). Their attachments became stale, which ended the run; the script cut off the generator's own message | Reconnects to a dead primary slow down with the number of hosts |
+| 6 | Started in 10 s, carried 320,000 ops/s, and survived the loss of a target. During the loss of a pair, two running hosts were fenced in other pairs, on the machine with the most steal (4.5 cores). Their attachments became stale, which ended the run; the script cut off the generator's own message | Reconnects to a dead primary slow down with the number of hosts. Its gain is not measured |
+| 7, as 6 with that change | Carried 320,000 ops/s. Before the first kill, target-0 was excluded as far slower than its peer. The peer's machine then sent 38,000 to 49,000 packets a second, and the shared disk's saved writes took 2.5 to 5.6 s. Six more running targets were excluded. At the next failover of pair 0, 93 hosts were fenced | Open: K730 |
 
 Attempt 4 was a congestion collapse of our own making. A silent session opens a spare connection at every heartbeat interval and keeps 16, each of which repeats its SYN. That is right
 for one host behind a cut. When 7,000 sessions do it, the SYNs are the outage.
+
+Attempt 7 suggests two changes, neither built. A slow target should stay if its peer cannot carry both halves of the load. And a fence for lack of progress should wait while the primary's
+own machine is the bottleneck; today one host that gets through is taken as proof that it is not.
 
 `disk create` visited the pairs in turn. With 32 creators and 16 pairs, creating and prefilling 20,000 disks took 108 s, and 77 s with concurrent pairs, in one run each and with other machines for the targets. A pair still inserts one disk at a time.

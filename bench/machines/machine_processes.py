@@ -24,7 +24,7 @@ class Machine:
         self.nodes = layout.list_nodes(options)
         self.own_nodes = [node for node in self.nodes if node.machine == options.machine]
         self.config_path = options.directory / "cluster.toml"
-        self.processes: dict[str, subprocess.Popen] = {}
+        self.processes: dict[str, subprocess.Popen[str]] = {}
         self.generator_sockets: dict[str, list[Path]] = {}
         # The hosts of the last machine are those that --faults kills.
         self.lost_machine = options.host_machines[-1] if options.faults else None
@@ -50,6 +50,11 @@ class Machine:
                 text=True,
             )
 
+    def read_line(self, name: str) -> str:
+        output = self.processes[name].stdout
+        assert output is not None, f"{name} was started without is_piped"
+        return output.readline()
+
     def format_nodes(self) -> None:
         if names := [node.name for node in self.own_nodes if node.role != "host"]:
             self.run_command("format", *names)
@@ -72,11 +77,11 @@ class Machine:
     def start_relay(self, name: str, arguments: list[Any]) -> None:
         key = ["--key-file", self.options.directory / "cluster.key"]
         self.start_process(name, [self.get_generator(), "relay", *key, *arguments], is_piped=True)
-        if not self.processes[name].stdout.readline():
+        if not self.read_line(name):
             raise RuntimeError(f"{name} has ended; see its log")
 
     def get_generator(self) -> Path:
-        return self.options.bin / "fencevol-bench"
+        return Path(self.options.bin, "fencevol-bench")
 
     def list_own_sockets(self) -> list[Path]:
         hosts = self.list_hosts(self.options.machine)
@@ -97,7 +102,7 @@ class Machine:
             for index, host in enumerate(self.list_hosts(machine))
         ]
         for start in range(0, len(forwards), MAX_FORWARDS_PER_RELAY):
-            arguments = sum(forwards[start:][:MAX_FORWARDS_PER_RELAY], [])
+            arguments: list[Any] = sum(forwards[start:][:MAX_FORWARDS_PER_RELAY], [])
             self.start_relay(f"relay-{name}-{start}", arguments)
         return [forward[1] for forward in forwards]
 
@@ -146,7 +151,7 @@ class Machine:
         return {name: self.receive_answer(name) for name in names or self.generator_sockets}
 
     def receive_answer(self, name: str) -> Any:
-        line = self.processes[name].stdout.readline()
+        line = self.read_line(name)
         if line.startswith("{"):
             return json.loads(line)
         self.processes[name].communicate()  # It logs its error after its report.
@@ -168,7 +173,7 @@ class Machine:
         cpu_seconds = {item.pid: probes.read_cpu_seconds(item.pid) for item in self.list_running()}
         return {"time": time.monotonic(), "cpu": cpu_seconds, **probes.read_machine_counters()}
 
-    def list_running(self) -> list[subprocess.Popen]:
+    def list_running(self) -> list[subprocess.Popen[str]]:
         if names := [name for name, item in self.processes.items() if item.poll() is not None]:
             raise RuntimeError(f"{', '.join(names)} ended; see the logs")
         return list(self.processes.values())
@@ -193,7 +198,7 @@ class Machine:
 
     def find_leader(self) -> str:
         monitors = json.loads(self.run_command("status", "--json"))["monitors"]
-        return next(monitor["name"] for monitor in monitors if monitor["state"] == "leader")
+        return next(str(monitor["name"]) for monitor in monitors if monitor["state"] == "leader")
 
     def remove_files(self) -> None:
         self.stop_processes(list(self.processes))

@@ -73,7 +73,8 @@ def read_machine_counters() -> dict[str, float]:
     with open("/proc/stat") as file:
         seconds = [int(field) / os.sysconf("SC_CLK_TCK") for field in file.readline().split()[1:]]
     lines = Path("/proc/net/dev").read_text().splitlines()[2:]
-    devices = [line.partition(":")[2].split() for line in lines if "lo:" not in line] or [[0] * 11]
+    devices = [line.partition(":")[2].split() for line in lines if "lo:" not in line]
+    devices.append(["0"] * 10)
     return {
         "machine_cores": sum(seconds[:3]) + sum(seconds[5:7]),
         "steal_cores": seconds[7],

@@ -141,9 +141,10 @@ class Run:
             usage[role] = summarize_phase(phase) | usage[role]
         for role, client in self.echo_clients.items():
             usage.setdefault(role, {}).update(client.take_percentiles())
-        return self.barrier.wait_for_machines(
+        is_sustained: bool = self.barrier.wait_for_machines(
             (self.options.machine, usage), lambda machines: self.report_step(name, rate, machines)
         )
+        return is_sustained
 
     def run_action(self, line: str) -> None:
         self.phase_start_time = time.monotonic()
@@ -153,7 +154,8 @@ class Run:
 
     def run_rates(self) -> int:
         """Returns the last rate that was sustained, or else the first."""
-        sustained_rate, overloaded_count = self.options.rates[0], 0
+        sustained_rate: int = self.options.rates[0]
+        overloaded_count = 0
         self.run_step("warm-up", sustained_rate, self.options.warmup)
         for rate in self.options.rates:
             if self.run_step("load", rate, self.options.duration):
@@ -173,7 +175,8 @@ class Run:
         is_healthy = False
         while not is_healthy:
             self.run_step("recovery", rate, RECOVERY_STEP_SECONDS)
-            is_healthy = self.barrier.wait_for_machines(None, lambda _: waiter.poll() == 0)
+            has_succeeded = waiter is not None and waiter.poll() == 0
+            is_healthy = self.barrier.wait_for_machines(has_succeeded, any)
 
     def run_faults(self, rate: int) -> None:
         seconds = min(self.options.duration, 8)
