@@ -49,6 +49,7 @@ One run of the last row timed out, because the script expected a pause to fence 
 | The refusal of nesting locks (K640) | An outer command holds its owner lock before its child starts |
 | Batched heartbeats | A delay only shortens a lease, and a closed stream ends none |
 | Spares, slow targets and the final floor | Only the monitors' rules were read. A replacement needs a confirmed exclusion, and a slow target gets an ordinary one |
+| Leases, floors and elections while 3 monitors become 5 | Only read. Majorities of adjacent counts intersect. The fourth monitor recovers only from all three, which ends every majority of three, and the fifth waits for its leases |
 
 The first wrong guess was that a reboot would expose a torn log. The second was that older headers would show garbage in the new fields.
 
