@@ -23,13 +23,16 @@ The quiet disks' p99 on an overloaded link was then 10.2 ms in `FairShare.OnlyTh
 
 Direct reads are not scheduled. A deep queue of reads of one hot block filled the primary's thread, so reads of one range now share a request.
 
-## Measured
+## The first controller
+
+The two paragraphs above on probes and delays describe `RateController`, which now serves only the resync.
+
 
 `bench/measure_overload.py --disk-rate N --warmup 6 --lead-time 3 DIR --scale 16 --workload fleet --duration 8`: 9,400 ops/s with the stores in memory, and a limit on
 each target's disk. These are single runs at a load average above 100 on 32 cores, so only large differences count. Each cell has the saved write's p99 in ms,
 first of all but the busiest 1% of disks and then of all, and the achieved ops/s.
 
-| Disk, MB/s | Windows | This scheduler | With a tolerance for a varying delay |
+| Disk, MB/s | Windows | First controller | With a tolerance for a varying delay |
 |--:|---|---|---|
 | 38 | 1,166; 4,295; 9,000 | 830; 5,838; 8,770 | |
 | 45 | 583; 998; 9,360 | 47; 6,107; 8,340 | 62; 2,651; 9,660 |
@@ -37,7 +40,7 @@ first of all but the busiest 1% of disks and then of all, and the achieved ops/s
 
 At 38 MB/s the other disks alone probably overload the disk, because a small batch has several blocks of overhead. The goal of 10 ms is met only in the simulator (`FairShare`).
 
-**The scheduler is not work-conserving.** At 55 MB/s the windows carried the whole load at 57 ms, and the scheduler gave the busiest disks a backlog. Short commits mean small
+**That controller was not work-conserving.** At 55 MB/s the windows carried the whole load at 57 ms, and the scheduler gave the busiest disks a backlog. Short commits mean small
 batches, which cost more for each block. On the machine's shared disk, at an eighth of the fleet, concurrent runs had a p99 of 231 ms with the windows and 1,787 with the
 scheduler, and 201 and 46 for the other disks. A second pair had 2,282 and 2,550. In memory, hosts and targets used 0.6 and 1.3 cores with either.
 
@@ -46,6 +49,43 @@ delay, and aim above the mean delay", which the next one reverts. It let a queue
 link, and 10.4 on the disk. Variants with a lower target lost the gain again. The simulated p99 is close to 10 ms in every variant.
 
 With 64 hosts that each keep 1,000 reads of one block in flight, a private disk on that shard stalled for under 0.05 s in one run of 10 s, against 1.1 to 3.4 s.
+
+## Work conservation
+
+The first controller aimed at commits of about 2 ms. That wastes the disk in two ways. A batch's fixed cost is then a tenth of its time or more.
+And jitter that no sender causes exceeds the target, so the window collapses. Once the busiest disks have a backlog, the lower throughput keeps it.
+With a fixed cost of 0.2 ms, a p99 of 10 ms needs batches of at most 3 to 4 ms, which lose 5 to 7%. No controller has both that p99 and the full throughput.
+
+`BacklogController` reacts only to a standing queue, keeps one while it limits the rate, and never drains it for a probe.
+
+| Option | Assessment |
+|---|---|
+| Start late, then use the first controller while the throughput stays near its peak | Not built. The regression at 55 MB/s was a loss of only 5%, which no such check tells from noise, and one burst would make it last |
+| A fixed window of bytes for each shard | Not built. The right size depends on the disk's bandwidth and on the number of shards that share it |
+| A standing queue of 1.5 ms, started at once | The simulated disk at 92% load, with jitter, carried 15,600 of 17,400 blocks/s |
+| Start at 20 ms, keep 10 | That disk's p99 over all disks was 80 to 156 ms by the gains, against 76 without a limit |
+| Start at 40 ms, keep 10 | No limit on that disk. Overloaded, with jitter: 13,900 blocks/s, and the quiet disks have 40 ms |
+| **Start at 40 ms, keep 20** | Chosen. 14,400 blocks/s and 68 ms. Without a limit it is 14,850 and 245 ms |
+
+A link has no cost for each batch, so it keeps 1.5 ms, and its quiet disks keep a p99 of 7.5 ms. It starts at 10 ms, because the transit includes the wait
+for the primary's thread. With 40 ms it never started: a host's window is only 18 ms of the simulated link.
+
+The same command with `--duration 14`. The versions of a row ran concurrently on eight cores, at a load average above 100. Each cell has the p99 in ms of all
+disks and, in parentheses, of all but the busiest 1%. Semicolons separate runs.
+
+| Disk, MB/s | Release 328edd5 | First controller | No limit | Keep 10 ms | **Keep 20 ms** |
+|--:|---|---|---|---|---|
+| 55 | 29 (29) | 2,919 (25) | | 113 (107) | 40 (39) |
+| 45 | 58 (56) | 4,865 (44) | 1,812 (537) | 1,451 (105) | 1,778 (363); 489 (106) |
+| 38 | 281 (220) | 6,409 (514) | | 6,140 (1,267) | 4,362 (312) |
+| The real disk | 61 (59) | 19 (13) | | | 27 (26) |
+
+The real disk was not busy in that run, so it shows only noise. An earlier set of 8 s, with an earlier form of the controller, had 2,902 ms at 55 MB/s, and the release 3,020.
+
+At 45 and 38 MB/s the first 8 to 15 s after the prefill are a true overload, also without any limit and with `dirty_timeout = 1s`. The backlog then drains within 2 s, and the p99 of
+the following seconds is about 35 ms at 45 MB/s. The first controller never drained it. The release had no such phase in these runs; what uses the bandwidth was not traced.
+
+The price is K690: two bounds of `FairShare` are expected failures.
 
 ## Not built
 

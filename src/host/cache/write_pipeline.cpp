@@ -11,6 +11,8 @@ namespace {
 
 // What the writes of a session may add to the round trip, besides the commit.
 constexpr Duration transit_queue_delay = 1500us;
+// A busy data thread of the primary adds a few milliseconds to every round trip.
+constexpr Duration transit_start_delay = 10ms;
 
 using BlockBatch = boost::container::static_vector<CachedBlock*, blocks_per_extent>;
 
@@ -224,7 +226,7 @@ void WritePipeline::update_rate(const CommitNotice& notice) {
   }
   if (const std::optional<TimePoint> send_time = sent_.find_send_time(notice.sequence)) {
     const TimePoint now = loop_.get_time();
-    transit_rate_->record_delay(*send_time, now, now - *send_time - notice.commit_delay);
+    transit_rate_->record_delay(now, now - *send_time - notice.commit_delay);
   }
   scheduler_.set_block_interval(
       std::max(notice.block_interval, transit_rate_->get_block_interval()));
@@ -233,7 +235,7 @@ void WritePipeline::update_rate(const CommitNotice& notice) {
 void WritePipeline::resend_writes() {
   sent_.resend_writes();
   if (credit_ != nullptr) {
-    transit_rate_.emplace(loop_, transit_queue_delay);
+    transit_rate_.emplace(transit_start_delay, transit_queue_delay);
   }
 }
 

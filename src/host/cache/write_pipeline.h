@@ -12,6 +12,7 @@
 #include "host/cache/sent_writes.h"
 #include "host/locks/lock_client.h"
 #include "host/session/credit_balance.h"
+#include "runtime/loop/backlog_controller.h"
 #include "runtime/loop/fair_scheduler.h"
 
 namespace fencevol {
@@ -129,7 +130,7 @@ class WritePipeline {
   WritebackOptions options_;
   SentWrites sent_;
   FairScheduler scheduler_;
-  std::optional<RateController> transit_rate_;  // Of the current session with a data shard.
+  std::optional<BacklogController> transit_rate_;  // Of the current session with a data shard.
   uint64_t dirty_serial_ = 0;
   // Blocks up to this dirty_serial, or up to this dirty_time, are due.
   uint64_t expired_serial_ = 0;

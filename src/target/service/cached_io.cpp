@@ -10,8 +10,11 @@
 namespace fencevol {
 namespace {
 
-// What the busiest disks may add to the delay of a commit.
-constexpr Duration commit_queue_delay = 1500us;
+// What the busiest disks may add to the delay of a commit. A batch has a fixed cost of 0.2 ms or
+// more, so shorter commits would lower the throughput of the disk by more than 1%.
+constexpr Duration commit_queue_delay = 20ms;
+// A disk that carries its load in shorter commits than this is not overloaded.
+constexpr Duration commit_start_delay = 40ms;
 
 }  // namespace
 
@@ -22,7 +25,7 @@ CachedIo::CachedIo(EventLoop& loop, PrimaryLog& log, const LockMaster& locks, Sp
       locks_(locks),
       space_(space),
       sender_(sender),
-      rate_(loop, commit_queue_delay) {}
+      rate_(commit_start_delay, commit_queue_delay) {}
 
 Status CachedIo::handle_read(HostId host, const ReadRequest& request) {
   if (!locks_.holds_lock(host, request.blocks, LockMode::shared)) {
@@ -104,7 +107,7 @@ void CachedIo::on_commit() {
     newest_write = write->is_duplicate ? newest_write : &*write;
   }
   if (space_ != nullptr && newest_write != nullptr) {
-    rate_.record_delay(newest_write->arrival_time, now, now - newest_write->arrival_time);
+    rate_.record_delay(now, now - newest_write->arrival_time);
   }
   CommitNotice notice{
       .position = position,

@@ -4,7 +4,7 @@
 #include <deque>
 #include <set>
 
-#include "runtime/loop/rate_controller.h"
+#include "runtime/loop/backlog_controller.h"
 #include "target/locks/lock_master.h"
 #include "target/space/space_account.h"
 
@@ -53,7 +53,7 @@ class CachedIo {
   const LockMaster& locks_;
   SpaceAccount* space_;
   HostSender& sender_;
-  RateController rate_;
+  BacklogController rate_;
   boost::unordered_flat_map<HostId, uint64_t> session_numbers_;
   boost::unordered_flat_map<HostId, uint64_t> pending_read_counts_;  // Of all sessions.
   std::deque<PendingWrite> pending_writes_;

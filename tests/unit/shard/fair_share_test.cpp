@@ -1,6 +1,7 @@
 // Under overload the busiest disks wait and the others do not, whichever hosts they are on.
 #include <random>
 
+#include "known_bugs/known_bug.h"
 #include "shard_fixture.h"
 
 namespace fencevol {
@@ -27,7 +28,7 @@ class FairShare : public ShardFixture {
   static constexpr uint32_t max_pending_count = 64;
 
   void SetUp() override {
-    start_cluster();
+    start_cluster({.writeback_window = writeback_window});
     get_data_log().hold_commits(true);
     batch_timer = get_loop().create_timer([this] { finish_batch(); });
     finish_batch();
@@ -48,7 +49,13 @@ class FairShare : public ShardFixture {
     batch_record_count = log.count_uncommitted_records();
     const auto block_count = static_cast<int64_t>(log.count_uncommitted_bytes() / block_size);
     batch_timer->start(
-        batch_record_count == 0 ? 20us : disk_latency + Duration(1s) * block_count / disk_rate);
+        batch_record_count == 0 ? 20us : draw_latency() + Duration(1s) * block_count / disk_rate);
+  }
+
+  Duration draw_latency() {
+    const Duration jitter = std::chrono::duration_cast<Duration>(
+        mean_jitter * std::exponential_distribution<>()(disk_random));
+    return disk_latency + jitter + std::exchange(next_stall, {});
   }
 
   Disk& add_disk(size_t host, double write_rate, uint32_t group_block_count) {
@@ -142,12 +149,16 @@ class FairShare : public ShardFixture {
 
   static constexpr size_t busy_disk_count = 4;
 
+  uint64_t writeback_window = mebibyte;
   Duration disk_latency = 200us;
+  Duration mean_jitter{};
+  Duration next_stall{};
   int64_t disk_rate = 250'000;  // Blocks per second.
   size_t batch_record_count = 0;
   double measured_seconds = 0;
   const Bytes data = Bytes(extent_size, 1);
   std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is deterministic.
+  std::mt19937_64 disk_random{2};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   std::unique_ptr<Timer> batch_timer;
   std::deque<Disk> disks;
 };
@@ -159,15 +170,57 @@ TEST_F(FairShare, NoDiskIsLimitedWithoutAnOverload) {
   EXPECT_LT(get_p99(0), 2);
 }
 
+// A load that the disk can carry delays the busiest disks no more than the others.
+class WorkConservation : public FairShare {
+ protected:
+  // Each of the fixture's few hosts stands for many, and has the sum of their windows.
+  WorkConservation() { writeback_window = 16 * mebibyte; }
+};
+
+// The load is 92% of the bandwidth, which only batches of 30 ms on average can carry.
+TEST_F(WorkConservation, ANearlyFullDiskWithJitterCarriesTheWholeLoad) {
+  disk_rate = 19'000;
+  mean_jitter = 2ms;
+  add_fleet();
+  measure(1s, 6s);
+  EXPECT_GT(get_total_rate(), 17'000);
+  EXPECT_LT(get_p99(0), 1.5 * get_p99(busy_disk_count));
+}
+
+TEST_F(WorkConservation, AStallLeavesNoBacklogAtTheBusiestDisks) {
+  disk_rate = 22'000;
+  mean_jitter = 1ms;
+  add_fleet();
+  for (int round = 0; round < 3; ++round) {
+    next_stall = 300ms;
+    measure(1500ms, 500ms);
+    EXPECT_GT(get_total_rate(), 16'500);
+    EXPECT_LT(get_p99(0), 1.5 * get_p99(busy_disk_count));
+  }
+}
+
+TEST_F(WorkConservation, AnOverloadedDiskWithJitterStaysBusy) {
+  disk_rate = 15'000;
+  mean_jitter = 1ms;
+  add_fleet();
+  measure(2s, 4s);
+  EXPECT_GT(get_total_rate(), 0.93 * disk_rate);
+  EXPECT_LT(get_p99(busy_disk_count), 100);
+}
+
 TEST_F(FairShare, OnlyTheBusiestDisksWaitForAnOverloadedDisk) {
   disk_rate = 15'000;
   add_fleet();
   measure(1s, 4s);
-  EXPECT_LT(get_p99(busy_disk_count), 10);
-  EXPECT_GT(get_total_rate(), 0.85 * disk_rate);
+  EXPECT_GT(get_total_rate(), 0.97 * disk_rate);
   for (size_t index = 1; index < busy_disk_count; ++index) {
     EXPECT_NEAR(get_rate(disks[index]) / get_rate(disks[0]), 1, 0.1);
   }
+  const double quiet_p99 = get_p99(busy_disk_count);
+  // Without a limit it is 130 ms.
+  measure(0s, 2s);
+  EXPECT_LT(get_p99(busy_disk_count), 75);
+  expect_bug("K690", quiet_p99 >= 10, fmt::format("the quiet disks' p99 is {} ms", quiet_p99));
 }
 
 TEST_F(FairShare, OnlyTheBusiestDisksWaitForAnOverloadedLink) {
@@ -198,10 +251,13 @@ TEST_F(FairShare, BulkWritersOfOtherHostsShareTheDiskAndDelayNoSmallWrite) {
   }
   add_disk(2, 200, 1);
   measure(2500ms, 2s);
-  EXPECT_LT(get_p99(busy_disk_count), 10);
-  // Commits without a queue leave the disk idle during the round trip and each batch's latency.
-  EXPECT_GT(get_total_rate(), 0.75 * disk_rate);
-  EXPECT_NEAR(get_rate(disks[0]) / get_rate(disks[1]), 1, 0.2);
+  EXPECT_GT(get_total_rate(), 0.95 * disk_rate);
+  const double share_ratio = get_rate(disks[0]) / get_rate(disks[1]);
+  const double quiet_p99 = get_p99(busy_disk_count);
+  EXPECT_LT(quiet_p99, 20);
+  expect_bug("K690", quiet_p99 >= 10 && std::abs(share_ratio - 1) > 0.2,
+             fmt::format("the small write's p99 is {} ms, and the ratio of two shares {}",
+                         quiet_p99, share_ratio));
 }
 
 TEST_F(FairShare, AnAlmostIdleNeighbourDoesNotSlowABulkWriterOnALongLink) {
