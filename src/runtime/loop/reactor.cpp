@@ -18,6 +18,8 @@ constexpr int max_batching_round_count = 4;
 constexpr int min_short_wait_count = 24;
 // Further small sends to nodes go to worker threads (journal/hot-blocks.md).
 constexpr int max_inline_send_count = 8;
+// For how long normal completions run before the loop looks for prioritized ones.
+constexpr Duration min_slice_time = 50us;
 // In one iteration. The other buffers remain for the streams that have no backlog.
 constexpr int max_queued_receive_count = ReceiveBuffers::buffer_count / 2;
 
@@ -95,18 +97,15 @@ Reactor::Reactor(std::unique_ptr<Ring> ring, FileDescriptor wakeup_event,
       wakeup_(*ring_, [](int, ByteView) {}) {}
 
 void Reactor::run_iteration() {
-  ++iteration_;
   inline_send_count_ = 0;
-  batching_timers_.splice(batching_timers_.end(), next_batching_timers_);
+  begin_round();
   poll_ring();
   const TimePoint start_time = read_boot_clock();
   if (!idle_timers_.empty() && ring_->get_completion_count() == 0 && !has_posted_callbacks_ &&
       !has_ready_timers() && !is_timer_due(start_time) && !has_failed()) {
     idle_timers_.front().expire();
   }
-  for (size_t count = ring_->get_completion_count(); count != 0 && !has_failed(); --count) {
-    ring_->dispatch_completion();
-  }
+  dispatch_completions(start_time);
   run_posted_callbacks();
   run_expired_timers();
   run_batching_timers();
@@ -118,6 +117,47 @@ void Reactor::run_iteration() {
   run_timers(output_timers_);
   const TimePoint end_time = read_boot_clock();
   longest_turn_.record_sample(end_time - start_time, end_time);
+}
+
+void Reactor::begin_round() {
+  ++iteration_;
+  batching_timers_.splice(batching_timers_.end(), next_batching_timers_);
+}
+
+void Reactor::dispatch_completions(TimePoint start_time) {
+  size_t normal_count = ring_->get_completion_count(InputClass::normal);
+  while (true) {
+    if (dispatch_prioritized_completions() && normal_count != 0) {
+      run_batching_timers();
+      if (std::exchange(is_early_submission_requested_, false) && !has_failed()) {
+        ring_->submit();
+      }
+      run_timers(output_timers_);
+      begin_round();
+    }
+    if (normal_count == 0 || has_failed()) {
+      return;
+    }
+    // The other completions get at least half of the time.
+    const TimePoint now = read_boot_clock();
+    const TimePoint slice_end = now + std::max(min_slice_time, now - start_time);
+    do {
+      ring_->dispatch_completion(InputClass::normal);
+    } while (--normal_count != 0 && !has_failed() &&
+             (!ring_->has_prioritized_input() || (start_time = read_boot_clock()) < slice_end));
+    if (normal_count == 0 || has_failed()) {
+      return;
+    }
+    ring_->poll(false);
+  }
+}
+
+bool Reactor::dispatch_prioritized_completions() {
+  const size_t total_count = ring_->get_completion_count(InputClass::prioritized);
+  for (size_t count = 0; count < total_count && !has_failed(); ++count) {
+    ring_->dispatch_completion(InputClass::prioritized);
+  }
+  return total_count != 0;
 }
 
 bool Reactor::try_count_inline_send() {
