@@ -159,10 +159,9 @@ class RingFile final : public File {
     const auto request = requests_.emplace(requests_.end());
     request->transfer = transfer;
     request->done = std::move(done);
-    request->operation.emplace(
-        reactor_.get_ring(),
-        [this, request](int result, ByteView) { handle_completion(request, result); },
-        InputClass::prioritized);
+    request->operation.emplace(reactor_.get_ring(), [this, request](int result, ByteView) {
+      handle_completion(request, result);
+    });
     start_request(*request);
   }
 

@@ -8,7 +8,6 @@
 #include <ctime>
 #include <thread>
 
-#include "base/experiment.h"
 namespace fencevol {
 namespace {
 
@@ -19,9 +18,6 @@ constexpr int max_batching_round_count = 4;
 constexpr int min_short_wait_count = 24;
 // Further small sends to nodes go to worker threads (journal/hot-blocks.md).
 constexpr int max_inline_send_count = 8;
-// For how long normal completions run before the loop looks for prioritized ones.
-constexpr Duration min_slice_time = 50us;
-thread_local bool has_slept;
 // In one iteration. The other buffers remain for the streams that have no backlog.
 constexpr int max_queued_receive_count = ReceiveBuffers::buffer_count / 2;
 
@@ -46,7 +42,6 @@ void ReactorTimer::start(Duration delay) {
 }
 
 void ReactorTimer::start_when_idle(Duration max_delay) {
-  if (xp(1)) { start(max_delay > 1ms ? max_delay : max_delay == 500us ? 0ns : 1ns); return; }
   start(std::max(max_delay, Duration(1)));
   reactor_.idle_timers_.push_back(*this);
 }
@@ -100,83 +95,33 @@ Reactor::Reactor(std::unique_ptr<Ring> ring, FileDescriptor wakeup_event,
       wakeup_(*ring_, [](int, ByteView) {}) {}
 
 void Reactor::run_iteration() {
+  ++iteration_;
   inline_send_count_ = 0;
-  begin_round();
+  batching_timers_.splice(batching_timers_.end(), next_batching_timers_);
   poll_ring();
   const TimePoint start_time = read_boot_clock();
-  const size_t completion_count = ring_->get_completion_count();
   if (!idle_timers_.empty() && ring_->get_completion_count() == 0 && !has_posted_callbacks_ &&
       !has_ready_timers() && !is_timer_due(start_time) && !has_failed()) {
     idle_timers_.front().expire();
   }
-  dispatch_completions(start_time);
+  for (size_t count = ring_->get_completion_count(); count != 0 && !has_failed(); --count) {
+    ring_->dispatch_completion();
+  }
   run_posted_callbacks();
   run_expired_timers();
   run_batching_timers();
-  if (std::exchange(is_early_submission_requested_, false) && !xp(9) && !output_timers_.empty() &&
+  if (std::exchange(is_early_submission_requested_, false) && !output_timers_.empty() &&
       ring_->has_unsubmitted_entries() && !has_failed()) {
     ring_->submit();
   }
   run_receive_timers();  // Before the output phase, whose multishot receives can take every buffer.
   run_timers(output_timers_);
   const TimePoint end_time = read_boot_clock();
-  trace(10, 0, 0);
-  if (experiment[0] && is_data_thread()) {
-    static thread_local int64_t last;
-    timespec c; clock_gettime(CLOCK_THREAD_CPUTIME_ID, &c);
-    const int64_t off = read_boot_clock().time_since_epoch().count() - c.tv_sec * 1000000000 - c.tv_nsec;
-    if (off - last > 50000 && last && !has_slept) trace(11, 0, off - last);
-    last = off; has_slept = false;
-  }
-  trace(7, completion_count, (end_time - start_time).count());
   longest_turn_.record_sample(end_time - start_time, end_time);
 }
 
-void Reactor::begin_round() {
-  ++iteration_;
-  batching_timers_.splice(batching_timers_.end(), next_batching_timers_);
-}
-
-void Reactor::dispatch_completions(TimePoint start_time) {
-  size_t normal_count = ring_->get_completion_count(InputClass::normal);
-  while (true) {
-    if (dispatch_prioritized_completions() && normal_count != 0 && xp(10) != 1) {
-      run_batching_timers();
-      if (std::exchange(is_early_submission_requested_, false) && !has_failed()) {
-        if (xp(9)) run_timers(output_timers_);
-        ring_->submit();
-      }
-      run_timers(output_timers_);
-      trace(10, 0, 0);
-      begin_round();
-    }
-    if (normal_count == 0 || has_failed()) {
-      return;
-    }
-    // The other completions get at least half of the time.
-    const TimePoint now = read_boot_clock();
-    const TimePoint slice_end = now + std::max(xp(10) ? 1s : xp(11) ? xp(11) * 1us : min_slice_time, now - start_time);
-    do {
-      ring_->dispatch_completion(InputClass::normal);
-    } while (--normal_count != 0 && !has_failed() &&
-             (!ring_->has_prioritized_input() || (start_time = read_boot_clock()) < slice_end));
-    if (normal_count == 0 || has_failed()) {
-      return;
-    }
-    ring_->poll(false);
-  }
-}
-
-bool Reactor::dispatch_prioritized_completions() {
-  const size_t total_count = ring_->get_completion_count(InputClass::prioritized);
-  for (size_t count = 0; count < total_count && !has_failed(); ++count) {
-    ring_->dispatch_completion(InputClass::prioritized);
-  }
-  return total_count != 0;
-}
-
 bool Reactor::try_count_inline_send() {
-  return xp(5) || inline_send_count_++ < max_inline_send_count;
+  return inline_send_count_++ < max_inline_send_count;
 }
 
 bool Reactor::has_ready_timers() const {
@@ -194,13 +139,13 @@ void Reactor::poll_ring() {
 
 void Reactor::wait_for_event() {
   const TimePoint now = read_boot_clock();
-  const TimePoint poll_deadline = now + (xp(2) ? (xp(2) - 1) * 1us : poll_time_);
+  const TimePoint poll_deadline = now + poll_time_;
   const bool should_poll = std::popcount(short_waits_) >= min_short_wait_count || is_timer_due(now);
   if (!should_poll || !poll_until(poll_deadline)) {
     // Only a sleep needs a kernel timer, which costs a virtual machine two exits.
     arm_timeout();
     // post() writes the two flags in the opposite order, so one side sees the other's write.
-    is_sleeping_ = true; has_slept = true;
+    is_sleeping_ = true;
     ring_->poll(!has_posted_callbacks_);
     is_sleeping_.store(false, std::memory_order_relaxed);
   }
@@ -219,8 +164,7 @@ bool Reactor::poll_until(TimePoint deadline) {
     if (now >= deadline) {
       return false;
     }
-    if (xp(3)) { __builtin_ia32_pause(); } else { std::this_thread::yield(); }
-    if (auto d = read_boot_clock() - now; d > 30us) trace(8, 0, d.count());
+    std::this_thread::yield();
   }
 }
 

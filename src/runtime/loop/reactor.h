@@ -1,13 +1,10 @@
 // The scheduler of one production loop. An iteration has these phases:
 //
-//   1. one io_uring_enter, which submits and waits   5. zero-delay timers
-//   2. prioritized completions, then phases 5 to 7   6. early submission of disk requests
-//   3. other completions                             7. queued receives, and stream output
-//   4. posted callbacks and expired timers
+//   1. one io_uring_enter, which submits and waits   4. zero-delay timers
+//   2. completions                                   5. early submission of disk requests
+//   3. posted callbacks and expired timers           6. queued receives, and stream output
 //
-// Prioritized completions, of the disk and of replication, finish requests, whereas the others
-// start new ones. A long phase 3 therefore repeats phases 1 and 2 (journal/target-data-path.md). An
-// iteration that finds no work runs one idle timer.
+// An iteration that finds no work runs one idle timer in phase 3.
 #pragma once
 
 #include <boost/intrusive/set.hpp>
@@ -137,10 +134,6 @@ class Reactor {
   bool is_timer_due(TimePoint now) const;
   void arm_wakeup();
   void arm_timeout();
-  void begin_round();
-  void dispatch_completions(TimePoint start_time);
-  // Returns whether there were any.
-  bool dispatch_prioritized_completions();
   void run_posted_callbacks();
   void run_expired_timers();
   void run_batching_timers();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/identifiers.h"
 #include "base/posix.h"
 #include "runtime/mapping_mutex.h"
 
@@ -158,27 +159,27 @@ int Ring::submit_and_wait() {
 }
 
 void Ring::poll(bool may_block) {
-  const bool blocks = may_block && get_completion_count() == 0;
+  const bool blocks = may_block && completions_.empty();
   check_enter_result(blocks ? submit_and_wait() : io_uring_submit_and_get_events(&ring_));
   collect_completions();
   // A signal, such as SIGSTOP, ends the wait before deferred completions are posted. Input that
   // arrived during the pause must be seen before the timeouts that expired during it.
-  if (blocks && get_completion_count() == 0) {
+  if (blocks && completions_.empty()) {
     collect_deferred_completions();
   }
   // Recent kernels run 20 ready requests in a call, in order of arrival. Disk completions and
   // prioritized input must not wait behind hundreds of streams (journal/false-exclusions.md).
-  if (has_prioritized_input() && get_completion_count() >= ReceiveBuffers::buffer_count / 2) {
+  if (has_prioritized_input() && completions_.size() >= ReceiveBuffers::buffer_count / 2) {
     while (collect_deferred_completions()) {
     }
   }
 }
 
 bool Ring::collect_deferred_completions() {
-  const size_t previous_count = get_completion_count();
+  const size_t previous_count = completions_.size();
   check_enter_result(io_uring_get_events(&ring_));
   collect_completions();
-  return get_completion_count() != previous_count;
+  return completions_.size() != previous_count;
 }
 
 void Ring::collect_completions() {
@@ -188,8 +189,7 @@ void Ring::collect_completions() {
   io_uring_for_each_cqe(&ring_, head, entry) {
     ++count;
     if (auto* operation = static_cast<Operation*>(io_uring_cqe_get_data(entry))) {
-      completions_[to_integer(operation->input_class_)].push_back(
-          {operation, entry->res, entry->flags});
+      completions_.push_back({operation, entry->res, entry->flags, operation->input_class_});
       if ((entry->flags & IORING_CQE_F_MORE) == 0) {
         operation->unlink();
       }
@@ -199,18 +199,16 @@ void Ring::collect_completions() {
 }
 
 bool Ring::may_have_completion(const Operation& operation) const {
-  const auto& completions = completions_[to_integer(operation.input_class_)];
   return io_uring_cq_ready(&ring_) != 0 || io_uring_cq_has_overflow(&ring_) ||
-         std::ranges::find(completions, &operation, &Completion::operation) != completions.end();
+         std::ranges::find(completions_, &operation, &Completion::operation) != completions_.end();
 }
 
-void Ring::dispatch_completion(InputClass input_class) {
-  std::deque<Completion>& completions = completions_[to_integer(input_class)];
-  const Completion completion = completions.front();
-  completions.pop_front();
+void Ring::dispatch_completion() {
+  const Completion completion = completions_.front();
+  completions_.pop_front();
   const bool has_buffer = (completion.flags & IORING_CQE_F_BUFFER) != 0;
   const auto buffer_index = static_cast<uint16_t>(completion.flags >> IORING_CQE_BUFFER_SHIFT);
-  ReceiveBuffers& buffers = get_buffers(input_class);
+  ReceiveBuffers& buffers = get_buffers(completion.input_class);
   if (Operation* operation = completion.operation) {
     operation->is_pending_ = (completion.flags & IORING_CQE_F_MORE) != 0;
     const size_t size = has_buffer ? std::max(completion.result, 0) : 0;
@@ -232,7 +230,7 @@ void Ring::wait_for_release(Operation& operation) {
 
 void Ring::abandon_operation(Operation& operation) {
   wait_for_release(operation);
-  for (Completion& completion : completions_[to_integer(operation.input_class_)]) {
+  for (Completion& completion : completions_) {
     if (completion.operation == &operation) {
       completion.operation = nullptr;
     }

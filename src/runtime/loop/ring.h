@@ -11,7 +11,6 @@
 #include "base/bytes.h"
 #include "base/callback.h"
 #include "base/error.h"
-#include "base/identifiers.h"
 #include "runtime/net/receive_buffers.h"
 
 namespace fencevol {
@@ -24,7 +23,6 @@ using UnlinkingList = boost::intrusive::list<Element, boost::intrusive::constant
 class Ring;
 
 // The streams of one class share its receive buffers, and take turns when those run out.
-// Prioritized completions are dispatched first.
 enum class InputClass : uint8_t { normal, prioritized };
 
 // One request at a time, possibly multishot. Destruction waits until the kernel has released the
@@ -35,8 +33,7 @@ class Operation : public UnlinkingListHook {
   // valid until the call returns. The handler may destroy the operation as its last action.
   using Handler = Callback<int /*result*/, ByteView /*data*/>;
 
-  Operation(Ring& ring, Handler handler, InputClass input_class = InputClass::normal)
-      : ring_(ring), handler_(std::move(handler)), input_class_(input_class) {}
+  Operation(Ring& ring, Handler handler) : ring_(ring), handler_(std::move(handler)) {}
   Operation(const Operation&) = delete;
   Operation& operator=(const Operation&) = delete;
   ~Operation();
@@ -60,7 +57,7 @@ class Operation : public UnlinkingListHook {
   Ring& ring_;
   Handler handler_;
   bool is_pending_ = false;
-  InputClass input_class_;
+  InputClass input_class_ = InputClass::normal;
 };
 
 // Used from the thread that created it; after shut_down(), from any one thread.
@@ -87,14 +84,11 @@ class Ring {
   void poll(bool may_block);
   // False before Linux 6.15, which counts a blocked poll() as iowait.
   bool can_avoid_iowait() const;
-  size_t get_completion_count() const { return completions_[0].size() + completions_[1].size(); }
-  size_t get_completion_count(InputClass input_class) const {
-    return completions_[to_integer(input_class)].size();
-  }
+  size_t get_completion_count() const { return completions_.size(); }
   // False only if no completion of `operation` waits for its dispatch.
   bool may_have_completion(const Operation& operation) const;
-  // Calls the handler of the oldest collected completion of `input_class`.
-  void dispatch_completion(InputClass input_class);
+  // Calls the handler of the oldest collected completion.
+  void dispatch_completion();
 
   // Ends every request in flight. Later requests are never submitted.
   void shut_down();
@@ -106,6 +100,7 @@ class Ring {
     Operation* operation;  // Null if it was destroyed.
     int result;
     uint32_t flags;
+    InputClass input_class;
   };
 
   Ring() = default;
@@ -123,7 +118,7 @@ class Ring {
   io_uring ring_{.ring_fd = -1};
   std::array<ReceiveBuffers, 2> buffers_;
   UnlinkingList<Operation> operations_in_kernel_;
-  std::array<std::deque<Completion>, 2> completions_;  // By InputClass.
+  std::deque<Completion> completions_;
   bool is_shut_down_ = false;
   io_uring_sqe discarded_entry_{};
 };

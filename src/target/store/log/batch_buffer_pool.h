@@ -26,7 +26,7 @@ class BatchBufferPool {
  public:
   // For the batch that is being written and the next one. Allocating more on demand would stall the
   // thread in page faults just when it is behind.
-  static constexpr size_t contiguous_count = 4;
+  static constexpr size_t contiguous_count = 2;
 
   explicit BatchBufferPool(const GroupContext& context);
 

@@ -5,14 +5,12 @@
 #include "base/counters.h"
 #include "target/store/parity.h"
 
-#include "base/experiment.h"
 namespace fencevol {
 namespace {
 
 // A batch takes no further entry beyond these sizes. Four full batches fit in a segment of 4 MiB.
 constexpr uint32_t max_shared_block_count = 252;
 constexpr size_t max_shared_metadata_size = 48 * kibibyte;
-thread_local bool has_waited, has_urgent; thread_local TimePoint open_time;
 constexpr Duration idle_mark_delay = 20ms;
 // One step of the copy to the cache, about 5 us.
 constexpr uint32_t cache_slice_block_count = 16;
@@ -100,8 +98,6 @@ void LogWriter::append_entry(ShardId shard, LogEntryBody body, ByteView data) {
   copy_bytes(data, get_blocks(batch.buffer.memory,
                               batch.buffer.data_start + batch.header.data_block_count, block_count)
                        .data());
-  trace(12, is_primary_append, block_count);
-  if (xp(16) && !is_primary_append && !std::exchange(has_urgent, true)) write_timer_->start(0ns);
   batch.header.data_block_count += block_count;
   batch.header.metadata_size += entry_size;
   batch.metadata.entries.push_back(std::move(entry));
@@ -143,7 +139,7 @@ void LogWriter::on_pool_change() {
 }
 
 LogWriter::Batch& LogWriter::get_open_batch(size_t entry_size, uint32_t data_block_count) {
-  if (batches_.size() > active_write_count_) {
+  if (batches_.size() > (active_write_count_ > 0 ? 1 : 0)) {
     const BatchHeader& header = batches_.back().header;
     // In a small store, a batch that fits in one segment wastes less space.
     const StoreLayout& layout = context_.layout;
@@ -159,8 +155,6 @@ LogWriter::Batch& LogWriter::get_open_batch(size_t entry_size, uint32_t data_blo
     progress_time_ = context_.loop.get_time();
     write_timer_->start_unless_pending(0ns);
   }
-  if (xp(13)) write_timer_->start_unless_pending(0ns);
-  open_time = context_.loop.get_time();
   Batch& batch = batches_.emplace_back();
   batch.buffer = batches_.size() <= BatchBufferPool::contiguous_count ? buffers_.take_contiguous()
                                                                       : buffers_.take_overflow();
@@ -171,19 +165,10 @@ LogWriter::Batch& LogWriter::get_open_batch(size_t entry_size, uint32_t data_blo
 }
 
 void LogWriter::write_next_batch() {
-  if (active_write_count_ > uint32_t(xp(13)) || batches_.size() == active_write_count_) {
+  if (active_write_count_ > 0 || batches_.empty()) {
     return;
   }
-  if (const Duration wait = open_time + xp(16) * 1us - context_.loop.get_time(); xp(16) && !has_urgent && batches_.size() == 1 && wait > 0ns) { if (!xp(17)) { write_timer_->start(wait); return; } if (!std::exchange(has_waited, true)) { write_timer_->start_when_idle(wait); return; } }
-  if (const Duration wait = write_start_time_ + xp(6) * 1us - context_.loop.get_time(); xp(6) && wait > 0ns && !(xp(12) && std::exchange(has_waited, false))) { has_waited = true; xp(12) ? write_timer_->start_when_idle(wait) : write_timer_->start(wait); return; }
-  has_waited = false; has_urgent = false;
-  Batch& batch = batches_[active_write_count_];
-  struct Restorer { LogCursor& cursor; LogCursor saved; ~Restorer() { cursor = saved; } } restorer{cursor_, cursor_};
-  if (active_write_count_ > 0) {
-    const Batch& previous = batches_[active_write_count_ - 1];
-    if (!previous.is_bare || is_cursor_in_continuation_ || !previous.placement.continuations.empty() || previous.placement.start % context_.layout.segment_block_count == 1 || batch.buffer.kind != BatchBuffer::Kind::contiguous) return;
-    cursor_ = previous.placement.get_next_cursor(context_.layout, previous.header);
-  }
+  Batch& batch = batches_.front();
   if (!last_parity_.empty()) {
     batch.previous_parity = std::exchange(last_parity_, {});
     batch.header.metadata_size += batch.previous_parity.size();
@@ -194,8 +179,6 @@ void LogWriter::write_next_batch() {
     return;
   }
   handler_.fill_commit_marks(batch.metadata.marks);
-  ++active_write_count_;
-  batch.is_bare = xp(13) && batch.placement.continuations.empty();
   has_unwritten_marks_ = false;
   write_start_time_ = context_.loop.get_time();
 
@@ -204,7 +187,7 @@ void LogWriter::write_next_batch() {
   const uint32_t copy_count = is_segment_start(layout, batch.placement.start) ? 1 : 0;
   MutableByteView bytes =
       get_blocks(batch.buffer.memory, header_index - copy_count,
-                 copy_count + batch.header.get_block_count() + (batch.is_bare ? 0 : batch.marker_block_count));
+                 copy_count + batch.header.get_block_count() + batch.marker_block_count);
   context_.statistics.log_bytes += bytes.size();
   if (cursor_.location != no_location && cursor_.location != batch.placement.start) {
     context_.statistics.log_bytes += marker_buffer_.get_bytes().size();
@@ -217,7 +200,6 @@ void LogWriter::write_next_batch() {
     bytes = bytes.subspan(size);
     location = layout.get_start(continuation);
   }
-  trace(3, 0, bytes.size() / block_size);
   write_range(location, bytes);
   cache_next_blocks_when_idle();
 }
@@ -377,19 +359,15 @@ void LogWriter::advance_cursor(const Batch& batch) {
 }
 
 void LogWriter::write_range(Location location, MutableByteView data) {
-  Batch& batch = batches_[active_write_count_ - 1];
-  ++batch.write_count;
-  context_.file->write(location, data, WriteMode::durable, [this, &batch] {
-    --batch.write_count;
-    while (active_write_count_ > 0 && batches_.front().write_count == 0) {
-      --active_write_count_;
+  ++active_write_count_;
+  context_.file->write(location, data, WriteMode::durable, [this] {
+    if (--active_write_count_ == 0) {
       finish_batch();
     }
   });
 }
 
 void LogWriter::finish_batch() {
-  trace(4, 0, 0);
   Batch batch = std::move(batches_.front());
   batches_.pop_front();
   progress_time_ = context_.loop.get_time();

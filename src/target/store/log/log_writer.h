@@ -60,7 +60,7 @@ class LogWriter {
     Bytes previous_parity;  // An encoded BatchParity.
     BatchPlacement placement;
     uint32_t marker_block_count = 0;  // With both parities.
-    uint32_t cached_block_count = 0, write_count = 0; bool is_bare = false;
+    uint32_t cached_block_count = 0;
     std::vector<Callback<>> waiters;
   };
 
