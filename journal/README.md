@@ -81,6 +81,8 @@ are history; [docs/](../docs/) describes the present.
 - [silent-host](silent-host.md): What waits for a silent host, and `ENOSPC` in the failure scenarios
 - [runtime-io](runtime-io.md): Streams and files on io_uring
 - [polling](polling.md): Polling before sleeping
+- [thread-placement](thread-placement.md): CPUs for data threads, hosts and the generator
+- [target-data-path](target-data-path.md): A target's profile, inline I/O, more threads, and log writes in flight
 - [cipher](cipher.md): A faster AES-GCM through an OpenSSL provider
 - [compiler-optimization](compiler-optimization.md): Profile-guided and link-time optimization, which gain 4% or less
 - [early-write-back](early-write-back.md): Starting a flush before it is requested

@@ -35,4 +35,4 @@ The logs stay separate.
 
 In memory, with 1.2 cores of steal time and rotation as above, the median p99 was 8.4 ms unpinned and 5.8 with every role on its own CPUs. Pinning
 only the targets' data threads, while other processes may use their CPUs, gave **53 ms**; leaving only the generator free gave 15. A target must
-therefore not pin its threads unless something keeps all other work off those CPUs. `bench/run-fleet --pin` does; the product does not pin.
+therefore not pin its threads unless something keeps all other work off those CPUs. [thread-placement](thread-placement.md) has the later design.
