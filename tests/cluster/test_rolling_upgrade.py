@@ -1,5 +1,7 @@
 """The nodes change one at a time to a build with wire version 7; see tests/next_release/."""
 
+import shutil
+
 import pytest
 
 from harness import BIN_DIRECTORY, FENCEVOL, run_command, wait_until
@@ -131,6 +133,15 @@ def test_old_nodes_are_refused_after_finalization(unstarted_cluster):
             assert cluster.get_node_status(node)["state"] in ("stopped", "down")
             node.kill_process()
         start_node(cluster, node, NEXT_FENCEVOL)
+
+    monitor = cluster.monitors[0]
+    monitor.stop_process()
+    shutil.rmtree(monitor.directory / "data")
+    start_refused_node(cluster, monitor)
+    wait_for_warning(cluster, f"{monitor.name} is refused: its release")
+    assert cluster.get_node_status(monitor)["state"] in ("down", "waiting")
+    monitor.kill_process()
+    start_node(cluster, monitor, NEXT_FENCEVOL)
 
     cluster.reopen_cluster("--spares", 1)
     wait_until(lambda: get_spare_states(cluster) == {"spare-0": "ready"}, "the spare offers itself")
