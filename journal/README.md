@@ -15,6 +15,7 @@ are history; [docs/](../docs/) describes the present.
 - [rolling-upgrades](rolling-upgrades.md): Who decides that every node is new enough, and a cheap second build
 - [key-rotation](key-rotation.md): Two keys in one file, and how a handshake names one
 - [disk-move](disk-move.md): Moving a running disk between pairs: the commit point, the clients, fences and `force`
+- [adding-monitors](adding-monitors.md): Three monitors to five, without a stage of non-voters
 - [spares](spares.md): Who assigns a spare, and how the replaced target stays out
 - [slow-targets](slow-targets.md): Excluding a target whose disk, link or reads are far worse than its peer's
 

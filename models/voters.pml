@@ -1,5 +1,4 @@
-// A design that is not implemented: three monitors grow to five, one for each view, with one host
-// epoch and one floor. See journal/adding-monitors.md.
+// Three monitors grow to five, one for each view, with one host epoch and one floor.
 //
 // The voters of a view are its first `count` monitors. Each grant and each reply to a floor lists
 // the count of its sender's durable view. A member counts the answers that list at most some count,

@@ -6,12 +6,7 @@ namespace fencevol {
 
 FloorClient::FloorClient(EventLoop& loop, const ViewPointer& view, ShardId shard,
                          Callback<> on_advance)
-    : loop_(loop),
-      view_(view),
-      shard_(shard),
-      on_advance_(std::move(on_advance)),
-      links_(view->monitors.size()),
-      answers_(links_.size()) {
+    : loop_(loop), view_(view), shard_(shard), on_advance_(std::move(on_advance)) {
   maintain_links({}, {});
 }
 
@@ -31,6 +26,10 @@ void FloorClient::maintain_links(Duration timeout, Duration handshake_timeout) {
   for (uint32_t index = 0; index < links_.size(); ++index) {
     const MonitorId monitor{index};
     MonitorLink& link = links_[index];
+    if (index >= view_->monitors.size()) {
+      link = {};
+      continue;
+    }
     // The handshake takes several round trips, so it has its own time, as for the heartbeats.
     if (link.connection && link.connection->get_stream().is_established() &&
         !std::exchange(link.is_established, true)) {
@@ -57,9 +56,7 @@ void FloorClient::maintain_links(Duration timeout, Duration handshake_timeout) {
 void FloorClient::send_request(MonitorId monitor) {
   MonitorLink& link = links_[to_integer(monitor)];
   link.unanswered_since = link.unanswered_since.value_or(loop_.get_time());
-  link.connection->send({{view_->cluster_id, monitor, static_cast<uint32_t>(links_.size())},
-                         shard_,
-                         requested_position_});
+  link.connection->send({{view_->cluster_id, monitor}, shard_, requested_position_});
 }
 
 void FloorClient::handle_reply(MonitorId monitor, const FloorReply& reply) {
@@ -67,7 +64,7 @@ void FloorClient::handle_reply(MonitorId monitor, const FloorReply& reply) {
   if (reply.position.epoch != requested_position_.epoch) {
     return;
   }
-  answers_.set_answer(monitor, reply.position.lsn, reply.generations);
+  answers_.set_answer(monitor, reply.position.lsn, reply.generations, reply.monitor_count);
   if (const std::optional<Lsn> lsn = answers_.find_majority_value(); lsn > saved_lsn_) {
     saved_lsn_ = *lsn;
     on_advance_();

@@ -1,8 +1,8 @@
 // A primary's side of the floors, for one shard epoch; see floor_messages.h.
 #pragma once
 
+#include <array>
 #include <memory>
-#include <vector>
 
 #include "cluster/floor_messages.h"
 #include "cluster/monitor_answers.h"
@@ -38,7 +38,7 @@ class FloorClient {
   const ViewPointer& view_;
   const ShardId shard_;
   Callback<> on_advance_;
-  std::vector<MonitorLink> links_;
+  std::array<MonitorLink, max_monitor_count> links_;
   MonitorAnswers<Lsn> answers_;
   LogPosition requested_position_;
   Lsn saved_lsn_ = 0;

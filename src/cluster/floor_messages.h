@@ -18,6 +18,7 @@ struct FloorRequest {
 struct FloorReply {
   LogPosition position;  // The shard's floor on the monitor's disk.
   Generations generations;
+  uint32_t monitor_count = 0;  // In the accepted view; see MonitorAnswers.
 };
 
 }  // namespace fencevol

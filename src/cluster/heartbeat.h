@@ -22,12 +22,21 @@ constexpr Duration add_drift_margin(Duration duration) {
   return duration + duration / 8;
 }
 
-// Names the monitor that the sender believes it is talking to. A node with another list of
-// monitors would count majorities wrongly, so a mismatch is rejected.
+// Returns the name in `view`, which may be null, or else in the configuration file.
+inline std::string get_monitor_name(const View* view, const ClusterConfig& cluster,
+                                    MonitorId monitor) {
+  const size_t index = to_integer(monitor);
+  if (view != nullptr && index < view->monitors.size()) {
+    return view->monitors[index].name;
+  }
+  return index < cluster.monitors.size() ? cluster.monitors[index].name
+                                         : "monitor " + std::to_string(index);
+}
+
+// Names the monitor that the sender believes it is talking to. A mismatch is rejected.
 struct MonitorIdentity {
   ClusterId cluster_id{};
   MonitorId monitor{};
-  uint32_t monitor_count = 0;
   bool operator==(const MonitorIdentity&) const = default;
 };
 
@@ -97,6 +106,7 @@ struct HeartbeatAcknowledgement {
   bool is_view_requested = false;
   std::optional<uint64_t> accepted_version;  // Of the view, from a monitor that is current.
   Generations generations;
+  uint32_t monitor_count = 0;        // In the accepted view; see MonitorAnswers.
   Floors floors;                     // For a target.
   bool is_view_unconfirmed = false;  // A cold start needs the target's full reports.
   // The pairs that the monitor's process knows; zero while it cannot know all of them. A pair

@@ -29,9 +29,7 @@ HeartbeatClient::HeartbeatClient(const NodeContext& context, Content content,
       multiplexers_(options.multiplexers),
       content_(std::move(content)),
       locator_(std::make_unique<MonitorLocator>(context_, options.known_monitors)),
-      links_(context.cluster.monitors.size()),
-      accepted_versions_(links_.size()),
-      pair_count_times_(links_.size()) {
+      links_(context.cluster.monitors.size()) {
   context_.loop.post([this] {
     // The node's other listeners have the same address, and end the process if it is in use.
     if (const Status status = locator_->listen(); !status) {
@@ -275,7 +273,7 @@ void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
   MonitorLink& link = links_[to_integer(monitor)];
   if (link.logged_error != error.message) {
     link.logged_error = error.message;
-    log_warning("{}: {}", context_.cluster.monitors[to_integer(monitor)].name, error.message);
+    log_warning("{}: {}", get_monitor_name(view_.get(), context_.cluster, monitor), error.message);
   }
   link.is_answering = false;
   link.connection.reset();
@@ -293,7 +291,11 @@ void HeartbeatClient::handle_stream_close(MonitorId monitor, const Error& error)
   }
 }
 
-void HeartbeatClient::close_moved_links() {
+void HeartbeatClient::update_links() {
+  if (!view_->monitors.empty()) {
+    links_.resize(view_->monitors.size());
+    unconfirmed_monitors_ &= (1U << links_.size()) - 1;
+  }
   for (uint32_t index = 0; index < links_.size(); ++index) {
     const MonitorId monitor{index};
     if (std::ranges::count(locator_->list_addresses(view_.get(), monitor), links_[index].address) ==
@@ -311,8 +313,7 @@ void HeartbeatClient::send_heartbeats() {
   }
   const TimePoint now = context_.loop.get_time();
   MemberMessage message =
-      Heartbeat{.receiver = {.cluster_id = context_.cluster.cluster_id,
-                             .monitor_count = static_cast<uint32_t>(links_.size())},
+      Heartbeat{.receiver = {.cluster_id = context_.cluster.cluster_id},
                 .incarnation = incarnation_,
                 .sequence = ++sequence_,
                 .send_time = now.time_since_epoch(),
@@ -382,7 +383,8 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
   }
   const std::scoped_lock lock(mutex_);
   if (acknowledgement.pair_count != 0) {
-    pair_count_times_.set_answer(monitor, acknowledgement.send_time, acknowledgement.generations);
+    pair_count_times_.set_answer(monitor, acknowledgement.send_time, acknowledgement.generations,
+                                 acknowledgement.monitor_count);
     reported_pairs_.pair_count = std::max(reported_pairs_.pair_count, acknowledgement.pair_count);
     if (const std::optional<Duration> time = pair_count_times_.find_majority_value()) {
       reported_pairs_.confirmation_time = TimePoint{*time};
@@ -394,14 +396,14 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
   if (!is_view_fresh_ && acknowledgement.accepted_version) {
     initial_floors_.merge_floors(acknowledgement.floors);
     accepted_versions_.set_answer(monitor, *acknowledgement.accepted_version,
-                                  acknowledgement.generations);
+                                  acknowledgement.generations, acknowledgement.monitor_count);
     publish_view_if_fresh();
   }
   if (content_.lease && content_.lease->get_epoch() == acknowledgement.epoch) {
     // I1: counted from the sending of the heartbeat, so no delay can lengthen the lease.
-    content_.lease->add_grant(monitor,
-                              TimePoint{acknowledgement.send_time + acknowledgement.lease_duration},
-                              acknowledgement.generations, context_.loop.get_time());
+    content_.lease->add_grant(
+        monitor, TimePoint{acknowledgement.send_time + acknowledgement.lease_duration},
+        acknowledgement.generations, acknowledgement.monitor_count, context_.loop.get_time());
   }
 }
 
@@ -419,7 +421,7 @@ Status HeartbeatClient::handle_view_update(ViewUpdate update) {
   }
   const std::scoped_lock lock(mutex_);
   view_ = std::make_shared<const View>(std::move(*view));
-  close_moved_links();
+  update_links();
   publish_view_if_fresh();
   return {};
 }

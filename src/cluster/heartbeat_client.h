@@ -94,7 +94,7 @@ class HeartbeatClient {
   void attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream);
   void close_link(MonitorId monitor, const Error& error);
   void handle_stream_close(MonitorId monitor, const Error& error);
-  void close_moved_links();
+  void update_links();  // Follows the monitors of view_.
   void send_heartbeats();
   void handle_message(MonitorId monitor, MonitorMessage& message);
   void handle_acknowledgement(MonitorId monitor, const HeartbeatAcknowledgement& acknowledgement);

@@ -135,7 +135,7 @@ class HeartbeatHostMember final : public HostMember {
 
   void start_epoch(HostIdentity identity, const ViewPointer& view) {
     identity_ = identity;
-    lease_ = std::make_shared<RenewableLease>(identity.epoch, context_.cluster.monitors.size());
+    lease_ = std::make_shared<RenewableLease>(identity.epoch);
     has_promised_lease_ = false;
     has_logged_wait_reason_ = false;
     publish_state();

@@ -8,39 +8,38 @@
 
 namespace fencevol {
 
+// A member's view may lack added monitors, so the size of a majority follows from the answers: each
+// lists the number of monitors in its sender's accepted view. models/voters.pml checks this.
 template <class Value>
 class MonitorAnswers {
  public:
-  explicit MonitorAnswers(size_t monitor_count) : answers_(monitor_count) {}
-
   // Returns null if `monitor` has no answer.
   const Value* find_value(MonitorId monitor) const {
-    const std::optional<Answer>& answer = answers_.at(to_integer(monitor));
-    return answer ? &answer->value : nullptr;
+    const size_t index = to_integer(monitor);
+    return index < answers_.size() && answers_[index] ? &answers_[index]->value : nullptr;
   }
-  void set_answer(MonitorId monitor, Value value, const Generations& generations) {
-    answers_.at(to_integer(monitor)) = {value, generations};
+  void set_answer(MonitorId monitor, Value value, const Generations& generations,
+                  uint32_t monitor_count) {
+    answers_.resize(std::max<size_t>(answers_.size(), to_integer(monitor) + 1));
+    answers_[to_integer(monitor)] = {value, generations, monitor_count};
   }
-  void erase_answer(MonitorId monitor) { answers_.at(to_integer(monitor)).reset(); }
+  void erase_answer(MonitorId monitor) {
+    if (to_integer(monitor) < answers_.size()) {
+      answers_[to_integer(monitor)].reset();
+    }
+  }
 
-  // Whether a majority of the monitors has given an answer that `matches`. I2, I16: an answer does
-  // not count if another one that matches shows its sender to be superseded.
+  // Whether a majority of the monitors has given an answer that `matches`.
   template <class Predicate>
   bool has_majority(Predicate matches) const {
-    const auto is_matching = [&matches](const std::optional<Answer>& answer) {
-      return answer && matches(answer->value);
-    };
-    size_t count = 0;
-    for (uint32_t index = 0; index < answers_.size(); ++index) {
-      const auto supersedes_sender = [&](const std::optional<Answer>& other) {
-        return is_matching(other) &&
-               other->generations.is_superseded(MonitorId{index}, answers_[index]->generations);
-      };
-      if (is_matching(answers_[index]) && std::ranges::none_of(answers_, supersedes_sender)) {
-        ++count;
+    uint32_t previous_count = 0;
+    for (const std::optional<Answer>& answer : answers_) {
+      if (answer && std::exchange(previous_count, answer->monitor_count) != answer->monitor_count &&
+          count_matches(matches, answer->monitor_count) >= get_majority(answer->monitor_count)) {
+        return true;
       }
     }
-    return count >= get_majority(answers_.size());
+    return false;
   }
 
   // Returns the highest value that the answers of a majority reach.
@@ -59,7 +58,29 @@ class MonitorAnswers {
   struct Answer {
     Value value;
     Generations generations;
+    uint32_t monitor_count = 0;
   };
+
+  // Among the first `monitor_count` monitors. I2, I16: an answer does not count if it lists more
+  // monitors, or if another one that matches shows its sender to be superseded.
+  template <class Predicate>
+  size_t count_matches(Predicate& matches, uint32_t monitor_count) const {
+    const auto is_matching = [&matches](const std::optional<Answer>& answer) {
+      return answer && matches(answer->value);
+    };
+    size_t count = 0;
+    for (uint32_t index = 0; index < std::min<size_t>(answers_.size(), monitor_count); ++index) {
+      const auto supersedes_sender = [&](const std::optional<Answer>& other) {
+        return is_matching(other) &&
+               other->generations.is_superseded(MonitorId{index}, answers_[index]->generations);
+      };
+      if (is_matching(answers_[index]) && answers_[index]->monitor_count <= monitor_count &&
+          std::ranges::none_of(answers_, supersedes_sender)) {
+        ++count;
+      }
+    }
+    return count;
+  }
 
   std::vector<std::optional<Answer>> answers_;  // Indexed by MonitorId.
 };

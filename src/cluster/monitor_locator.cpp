@@ -11,7 +11,7 @@ MonitorLocator::MonitorLocator(const NodeContext& context, std::vector<MonitorEn
       server_([this](AddressAnnouncement announcement) {
         return record_announcement(std::move(announcement));
       }) {
-  announced_entries_.resize(context.cluster.monitors.size());
+  announced_entries_.resize(max_monitor_count);
 }
 
 Status MonitorLocator::listen() {
@@ -38,7 +38,7 @@ std::vector<std::string> MonitorLocator::list_addresses(const View* view, Monito
   const MonitorEntry known =
       view != nullptr && index < view->monitors.size()
           ? view->monitors[index]
-          : MonitorEntry{.address = context_.cluster.monitors[index].address};
+          : MonitorEntry{.address = context_.cluster.monitors.at(index).address};
   const MonitorEntry& announced = announced_entries_[index];
   // A proposal that was never committed can share its version with another one.
   if (!announced.address.empty() && announced.address != known.address &&

@@ -25,6 +25,7 @@ class MonitorLocator {
 
   Status listen();
   // The first address is the one in `view`, or the configured one if `view` is null or empty.
+  // Requires that one of the two has `monitor`.
   // If `may_view_be_lost`, its versions need not be comparable with that of an announcement.
   std::vector<std::string> list_addresses(const View* view, MonitorId monitor,
                                           bool may_view_be_lost = false) const;

@@ -81,7 +81,8 @@ void NameLookupClient::send_lookup(MonitorId monitor, const std::string& address
   }
   link.reply.reset();
   link.unanswered_since = link.unanswered_since.value_or(now);
-  lookup.receiver = {cluster_id_, monitor, static_cast<uint32_t>(links_.size())};
+  lookup.receiver = {cluster_id_, monitor};
+  lookup.monitor_count = links_.size();
   link.connection->send(lookup);
 }
 
@@ -102,12 +103,12 @@ void NameLookupClient::handle_reply(MonitorLink& link, Result<NameLookupReply> r
 // A committed addition or reset is in the accepted view of some monitor of every majority.
 NameLookupClient::PairVerdict NameLookupClient::evaluate_pair(uint32_t pair) const {
   PairVerdict verdict;
-  MonitorAnswers<const NameMatches*> answers(links_.size());
+  MonitorAnswers<const NameMatches*> answers;
   for (uint32_t index = 0; index < links_.size(); ++index) {
     const std::optional<NameLookupReply>& reply = links_[index].reply;
     if (reply && pair < reply->pairs.size() && reply->pairs[pair]) {
       const NameMatches& matches = *reply->pairs[pair];
-      answers.set_answer(MonitorId{index}, &matches, matches.generations);
+      answers.set_answer(MonitorId{index}, &matches, matches.generations, links_.size());
       verdict.hashes.insert(matches.hashes.begin(), matches.hashes.end());
     }
   }

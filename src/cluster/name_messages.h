@@ -12,7 +12,8 @@ struct NameLookup {
   MonitorIdentity receiver;
   uint64_t sequence = 0;
   std::vector<NameHash> hashes;
-  std::string host_name;  // May be empty.
+  std::string host_name;       // May be empty.
+  uint32_t monitor_count = 0;  // Of which the sender counts a majority. A mismatch is rejected.
 };
 
 // From the accepted view of a monitor that is current in the pair.

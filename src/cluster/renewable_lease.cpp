@@ -20,11 +20,11 @@ TimePoint RenewableLease::promise_expiry() const {
 }
 
 void RenewableLease::add_grant(MonitorId monitor, TimePoint expiry, const Generations& generations,
-                               TimePoint now) {
+                               uint32_t monitor_count, TimePoint now) {
   if (const TimePoint* grant = grants_.find_value(monitor); grant != nullptr && *grant >= expiry) {
     return;
   }
-  grants_.set_answer(monitor, expiry, generations);
+  grants_.set_answer(monitor, expiry, generations, monitor_count);
 
   const TimePoint previous_expiry = expiry_.load();
   const TimePoint majority_expiry =

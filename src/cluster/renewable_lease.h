@@ -11,7 +11,7 @@ namespace fencevol {
 class RenewableLease final : public Lease {
  public:
   // `epoch` is zero for a target.
-  RenewableLease(HostEpoch epoch, size_t monitor_count) : epoch_(epoch), grants_(monitor_count) {}
+  explicit RenewableLease(HostEpoch epoch) : epoch_(epoch) {}
 
   bool is_held(TimePoint now) const override { return now < expiry_.load() && !is_revoked_.load(); }
   Duration get_held_duration(TimePoint now) const override;
@@ -21,7 +21,7 @@ class RenewableLease final : public Lease {
   HostEpoch get_epoch() const { return epoch_; }
   // Called from one thread only. The lease runs until the grants of a majority have expired.
   void add_grant(MonitorId monitor, TimePoint expiry, const Generations& generations,
-                 TimePoint now);
+                 uint32_t monitor_count, TimePoint now);
   // Ends the lease for ever. Thread-safe.
   void revoke() { is_revoked_.store(true); }
 

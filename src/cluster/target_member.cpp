@@ -35,7 +35,7 @@ class HeartbeatTargetMember final : public TargetMember {
   explicit HeartbeatTargetMember(const NodeContext& context)
       : target_(find_target_id(context)),
         boot_id_(load_boot_id(context)),
-        lease_(std::make_shared<RenewableLease>(HostEpoch{}, context.cluster.monitors.size())),
+        lease_(std::make_shared<RenewableLease>(HostEpoch{})),
         heartbeat_context_(context.with_loop(context.runtime.create_loop("heartbeat"))),
         client_(context,
                 {TargetHeartbeat{.target = target_,

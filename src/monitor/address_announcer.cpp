@@ -14,7 +14,7 @@ constexpr size_t max_pending_count = 64;
 
 void AddressAnnouncer::run_tick(TimePoint now) {
   const View& view = *consensus_.get_accepted_view();
-  if (now - round_time_ < interval || view.monitors.size() != identity_.monitor_count) {
+  if (now - round_time_ < interval || to_integer(identity_.monitor) >= view.monitors.size()) {
     return;
   }
   round_time_ = now;

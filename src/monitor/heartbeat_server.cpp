@@ -159,10 +159,10 @@ Status HeartbeatServer::check_target_identity(const Heartbeat& heartbeat) {
 Status HeartbeatServer::register_heartbeat(Session& session, const Heartbeat& heartbeat) {
   if (const MonitorIdentity& expected = heartbeat.receiver; expected != identity_) {
     return make_error(ErrorCode::invalid_argument,
-                      "this is monitor {} of {} in cluster {:x}; the sender's configuration "
-                      "expects monitor {} of {} in cluster {:x}",
-                      identity_.monitor, identity_.monitor_count, to_integer(identity_.cluster_id),
-                      expected.monitor, expected.monitor_count, to_integer(expected.cluster_id));
+                      "this is monitor {} in cluster {:x}; the sender's configuration "
+                      "expects monitor {} in cluster {:x}",
+                      identity_.monitor, to_integer(identity_.cluster_id), expected.monitor,
+                      to_integer(expected.cluster_id));
   }
   if (Status status = validate_heartbeat(heartbeat); !status) {
     return status;

@@ -31,8 +31,7 @@ Result<MonitorIdentity> find_identity(const NodeContext& context) {
     return make_error(ErrorCode::invalid_argument, "{} is not a monitor", context.node.name);
   }
   return MonitorIdentity{context.cluster.cluster_id,
-                         static_cast<MonitorId>(found - monitors.begin()),
-                         static_cast<uint32_t>(monitors.size())};
+                         static_cast<MonitorId>(found - monitors.begin())};
 }
 
 // Every monitor writes the same first view, so it must not depend on its own settings.
@@ -106,14 +105,15 @@ Monitor::Monitor(const NodeContext& context, MonitorIdentity identity,
       file_(std::move(file)),
       disk_description_(loaded.description.empty() ? "another disk has been used in its name"
                                                    : std::move(loaded.description)),
-      consensus_(identity.monitor, identity.monitor_count, Incarnation{context.loop.get_random()},
-                 std::move(loaded.state), context.loop.get_time()),
+      consensus_(identity.monitor, context.cluster.monitors.size(),
+                 Incarnation{context.loop.get_random()}, std::move(loaded.state),
+                 context.loop.get_time()),
       grantor_(context.node.settings.lease_timeout, context.loop.get_time()),
       registry_(context.node.settings, context.cluster.targets.size(), context.loop.get_time()),
       server_(context, identity, registry_, conflicts_, *this),
       links_(context, identity, conflicts_, *this),
       floors_(context, identity, consensus_, *file_, loaded.floors),
-      peers_(identity.monitor_count),
+      peers_(max_monitor_count),
       member_views_(context.loop.get_time(), context.node.settings.lease_timeout),
       locator_(context),
       announcer_(context, identity, registry_, consensus_),
@@ -166,15 +166,25 @@ const std::string& Monitor::get_observed_address(MonitorId monitor) const {
                              : peers_.at(to_integer(monitor)).observed_address;
 }
 
+uint32_t Monitor::count_known_monitors() const {
+  const uint32_t count = std::max(consensus_.get_monitor_count(), to_integer(get_id()) + 1);
+  return consensus_.is_collecting_reports()
+             ? std::max<uint32_t>(count, context_.cluster.monitors.size())
+             : count;
+}
+
 const Release& Monitor::get_release(MonitorId monitor) const {
   return monitor == get_id() ? get_own_release() : peers_.at(to_integer(monitor)).release;
 }
 
 std::string Monitor::describe_wait() const {
-  std::vector<std::string_view> missing;
-  for (uint32_t index = 0; index < peers_.size(); ++index) {
+  if (!consensus_.is_voter()) {
+    return "it is not a monitor of the cluster until `fencevol config apply`";
+  }
+  std::vector<std::string> missing;
+  for (uint32_t index = 0; index < consensus_.get_monitor_count(); ++index) {
     if (MonitorId{index} != get_id() && !consensus_.has_reported(MonitorId{index})) {
-      missing.emplace_back(context_.cluster.monitors[index].name);
+      missing.emplace_back(get_name(MonitorId{index}));
     }
   }
   if (!missing.empty()) {
@@ -271,6 +281,7 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
     }
   }
   const View& accepted = get_accepted_view();
+  acknowledgement.monitor_count = accepted.monitors.size();
   member_views_.record_heartbeat(heartbeat);
   if (!consensus_.is_current()) {  // I16
     acknowledgement.is_view_requested = member_views_.is_offer_needed(heartbeat, accepted, now);
@@ -328,7 +339,7 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
   auto& state = std::get<PeerState>(payload);
   if (const WireVersion level = get_accepted_view().wire_level;
       state.release.newest_wire_version < level) {
-    const std::string& name = context_.cluster.monitors[to_integer(peer)].name;
+    const std::string name = get_name(peer);
     conflicts_.record_conflict(name, describe_old_release(name, state.release, level), now);
     return;
   }
@@ -354,9 +365,12 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
 }
 
 std::vector<std::string> Monitor::list_peer_addresses(MonitorId peer) const {
+  if (to_integer(peer) >= count_known_monitors()) {
+    return {};
+  }
   std::vector<std::string> addresses = locator_.list_addresses(&get_accepted_view(), peer);
   // The view on an old disk can have an outdated address for every peer.
-  if (consensus_.is_collecting_reports()) {
+  if (consensus_.is_collecting_reports() && to_integer(peer) < context_.cluster.monitors.size()) {
     addresses.push_back(context_.cluster.monitors[to_integer(peer)].address);
   }
   return addresses;
@@ -474,12 +488,12 @@ void Monitor::record_applied_file_addresses() {
 // would refuse each other, and `config apply` could not change that.
 void Monitor::adopt_observed_addresses() {
   const std::vector<MonitorEntry> entries = get_accepted_view().monitors;
-  if (!consensus_.is_view_unconfirmed() || entries.size() != peers_.size()) {
+  if (!consensus_.is_view_unconfirmed() || entries.empty()) {
     return;
   }
   size_t unmoved_count = 0;
   std::map<MonitorId, std::string> moved;
-  for (uint32_t index = 0; index < peers_.size(); ++index) {
+  for (uint32_t index = 0; index < entries.size(); ++index) {
     const MonitorId monitor{index};
     const std::string& address = get_observed_address(monitor);
     if (address == entries[index].address) {
@@ -488,7 +502,7 @@ void Monitor::adopt_observed_addresses() {
       moved.emplace(monitor, address);
     }
   }
-  const size_t majority = get_majority(peers_.size());
+  const size_t majority = get_majority(entries.size());
   if (unmoved_count >= majority || unmoved_count + moved.size() < majority) {
     return;
   }
@@ -516,6 +530,11 @@ void Monitor::publish_committed_view() {
   if (leadership_ && consensus_.can_propose()) {
     leadership_->record_committed_events();
   }
+  if (const ViewPointer& previous = server_.get_published_view();
+      !previous || previous->monitors.size() != view->monitors.size() ||
+      previous->confirmed_cold_start != view->confirmed_cold_start) {
+    monitor_count_time_ = context_.loop.get_time();
+  }
   server_.publish_view(view);
   if (process_state_ != nullptr) {
     process_state_->host_demands.at(to_integer(context_.cluster.pair)) =
@@ -539,7 +558,9 @@ Evidence Monitor::collect_current_evidence(std::string_view readmitted_name) {
   const TimePoint now = context_.loop.get_time();
   const Observation own = make_observation(now);
   std::vector<const Observation*> observations{&own};
-  for (uint32_t index = 0; index < peers_.size(); ++index) {
+  const size_t monitor_count =
+      get_view().monitors.empty() ? consensus_.get_monitor_count() : get_view().monitors.size();
+  for (uint32_t index = 0; index < monitor_count; ++index) {
     // I2: a `fencing` that was accepted in an earlier term may have been overwritten since, and
     // the lease renewed. Only monitors that have accepted a view of this term count.
     const ConsensusStatus* status = consensus_.find_status(MonitorId{index}, now);
@@ -549,7 +570,7 @@ Evidence Monitor::collect_current_evidence(std::string_view readmitted_name) {
     }
   }
   Evidence evidence =
-      collect_evidence(get_view(), registry_, observations, peers_.size(), now, readmitted_name);
+      collect_evidence(get_view(), registry_, observations, monitor_count, now, readmitted_name);
   for (const auto& [name, record] : spare_offers_) {
     if (now - record.second < spare_offer_lifetime &&
         std::ranges::count(get_view().targets, name, &TargetEntry::name) == 0) {

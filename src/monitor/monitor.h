@@ -60,6 +60,14 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   std::optional<TargetId> find_target_with_pending_report(const Evidence& evidence);
   // Where `monitor` was last heard. See PeerRecord::observed_address.
   const std::string& get_observed_address(MonitorId monitor) const;
+  // The monitors with which this one exchanges its state. During a recovery they include those that
+  // only the file has, because the view on an old disk may lack them.
+  uint32_t count_known_monitors() const;
+  std::string get_name(MonitorId monitor) const {
+    return get_monitor_name(&get_accepted_view(), context_.cluster, monitor);
+  }
+  // For how long this process has seen committed views with the present number of monitors.
+  Duration get_monitor_count_age() const { return context_.loop.get_time() - monitor_count_time_; }
   // Unknown unless `monitor` is connected.
   const Release& get_release(MonitorId monitor) const;
   // What a monitor that is not current waits for.
@@ -151,6 +159,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   Callback<> on_step_ = [] {};
   bool is_policy_due_ = false;
   uint64_t tick_count_ = 0;
+  TimePoint monitor_count_time_;
   const std::unique_ptr<Timer> tick_timer_;
   const std::unique_ptr<Timer> step_timer_;
   TaskScope tasks_;

@@ -68,13 +68,19 @@ struct LeaderStatus {
   ClusterStatus status;
 };
 
-// Gives `cluster` the monitors' addresses of `view`. Returns whether any has changed.
+// Gives `cluster` the monitors of `view`, and their addresses. Returns whether any has changed.
 bool adopt_monitor_addresses(const View& view, ClusterConfig& cluster) {
   bool has_changed = false;
   for (NodeConfig& monitor : cluster.monitors) {
     const auto entry = std::ranges::find(view.monitors, monitor.name, &MonitorEntry::name);
     if (entry != view.monitors.end() && entry->address != monitor.address) {
       monitor.address = entry->address;
+      has_changed = true;
+    }
+  }
+  for (const MonitorEntry& entry : view.monitors) {
+    if (std::ranges::count(cluster.monitors, entry.name, &NodeConfig::name) == 0) {
+      cluster.monitors.push_back({.name = entry.name, .address = entry.address});
       has_changed = true;
     }
   }
@@ -154,7 +160,8 @@ Task<Result<uint64_t>> format_new_pairs(EventLoop& loop, const LeaderStatus& lea
                                         const OperatorChange& change) {
   const View& view = leader.status.view;
   const auto* config = std::get_if<ConfigChange>(&change);
-  if (config == nullptr || config->desired.added_targets.size() <= view.added_targets.size()) {
+  if (config == nullptr || config->desired.added_targets.size() <= view.added_targets.size() ||
+      config->desired.monitors.size() != view.monitors.size()) {
     co_return view.operator_revision;
   }
   const ReconfigureRequest reservation{view.operator_revision, RevisionChange{}};
@@ -198,6 +205,35 @@ std::vector<std::string> list_config_changes(const View& earlier, const View& la
   return changes;
 }
 
+// Returns the monitors that `change` adds to `view`.
+std::span<const MonitorEntry> list_added_monitors(const View& view, const OperatorChange& change) {
+  const auto* config = std::get_if<ConfigChange>(&change);
+  if (config == nullptr || config->desired.monitors.size() <= view.monitors.size()) {
+    return {};
+  }
+  return std::span(config->desired.monitors).subspan(view.monitors.size());
+}
+
+// No monitor can be removed, so one that does not run would enlarge the majority for good.
+Task<Status> check_monitors_run(EventLoop& loop, std::span<const MonitorEntry> monitors,
+                                WireVersion wire_level) {
+  for (const MonitorEntry& monitor : monitors) {
+    const auto status = co_await call_monitor<ClusterStatus>(
+        loop, monitor.address, GetClusterStatus{}, change_call_timeout);
+    if (!status || status->monitor_name != monitor.name) {
+      co_return make_error(
+          ErrorCode::unavailable, "start {} before it is added: {}", monitor.name,
+          status ? status->monitor_name + " has its address" : status.error().message);
+    }
+    const MonitorStatus* own = find_own_status(*status);
+    if (own == nullptr || own->release.newest_wire_version < wire_level) {
+      co_return make_error(ErrorCode::busy, "the release of {} lacks wire version {}", monitor.name,
+                           wire_level);
+    }
+  }
+  co_return {};
+}
+
 // A change is idempotent, so it is repeated if its answer is lost.
 Task<Result<std::vector<std::string>>> request_change(
     EventLoop& loop, const ClusterConfig& cluster, OperatorChange change, Duration timeout,
@@ -216,6 +252,11 @@ Task<Result<std::vector<std::string>>> request_change(
         revision = value;
       });
     }
+    const std::span<const MonitorEntry> added_monitors =
+        status ? list_added_monitors(leader->status.view, change) : std::span<const MonitorEntry>();
+    if (status) {
+      status = co_await check_monitors_run(loop, added_monitors, leader->status.view.wire_level);
+    }
     if (status && check_precondition) {
       status = co_await check_precondition();
     }
@@ -226,6 +267,16 @@ Task<Result<std::vector<std::string>>> request_change(
           change_call_timeout);
     } else {
       changes = forward_error(status);
+    }
+    if (changes && !added_monitors.empty()) {
+      continue;  // Each request adds one monitor, and changes nothing else.
+    }
+    if (changes && first_view &&
+        first_view->monitors.size() != leader->status.view.monitors.size() &&
+        std::holds_alternative<ConfigChange>(change)) {
+      std::vector<std::string> all_changes = list_config_changes(*first_view, leader->status.view);
+      std::ranges::move(*changes, std::back_inserter(all_changes));
+      co_return all_changes;
     }
     // The repetition of a request that has taken effect changes nothing.
     if (changes && changes->empty() && first_view && std::holds_alternative<ConfigChange>(change)) {

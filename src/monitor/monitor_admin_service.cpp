@@ -1,6 +1,7 @@
 #include "monitor/monitor_admin_service.h"
 
 #include "monitor/monitor_status.h"
+#include "monitor/policy/monitor_addition.h"
 #include "monitor/policy/name_filter_rules.h"
 #include "monitor/policy/spare_rules.h"
 #include "monitor/policy/view_proof.h"
@@ -370,6 +371,7 @@ class RequestHandler {
 
   Result<Decision> decide_change(const ConfigChange& change) {
     std::vector<bool> is_running;
+    std::vector<bool> is_voting;
     for (const MonitorStatus& status : make_cluster_status(context_, *monitor_).monitors) {
       const auto index = static_cast<uint32_t>(is_running.size());
       // An announcement can have admitted it at the new address already.
@@ -377,10 +379,20 @@ class RequestHandler {
                              change.desired.monitors[index].address ==
                                  monitor_->get_observed_address(MonitorId{index});
       is_running.push_back(status.state != MonitorState::down && !has_moved);
+      is_voting.push_back(status.state == MonitorState::leader ||
+                          status.state == MonitorState::follower);
     }
-    return decide_reconfiguration(
-        monitor_->get_view(), monitor_->collect_current_evidence(), is_running,
-        apply_replacements(monitor_->get_view(), change.desired), change.accepts_data_loss);
+    const View& view = monitor_->get_view();
+    DesiredConfig desired = apply_replacements(view, change.desired);
+    desired.monitors.resize(std::min(desired.monitors.size(), view.monitors.size()));
+    Result<Decision> decision = decide_reconfiguration(
+        view, monitor_->collect_current_evidence(), is_running, desired, change.accepts_data_loss);
+    // The other changes are valid, and follow the last addition.
+    if (decision && change.desired.monitors.size() > view.monitors.size()) {
+      return decide_monitor_addition(view, change.desired, is_voting,
+                                     monitor_->get_monitor_count_age());
+    }
+    return decision;
   }
 
   Result<Decision> decide_change(const DrainChange& change) {

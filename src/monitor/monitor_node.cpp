@@ -122,8 +122,13 @@ class MonitorNode final : public Node {
   }
 
   Task<Result<NameLookupReply>> answer_lookup(NameLookup lookup) {
-    const MonitorIdentity identity{cluster_.cluster_id, instances_.front()->monitor->get_id(),
-                                   static_cast<uint32_t>(cluster_.monitors.size())};
+    const MonitorIdentity identity{cluster_.cluster_id, instances_.front()->monitor->get_id()};
+    if (const uint32_t count = get_first_consensus().get_monitor_count();
+        lookup.monitor_count != count) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "the lookup is for {} monitors; the cluster has {}",
+                           lookup.monitor_count, count);
+    }
     if (lookup.receiver != identity) {
       co_return make_error(ErrorCode::invalid_argument,
                            "the lookup is for monitor {} of cluster {:x}", lookup.receiver.monitor,

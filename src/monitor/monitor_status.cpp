@@ -11,12 +11,11 @@
 namespace fencevol {
 namespace {
 
-MonitorStatus describe_monitor(const NodeContext& context, const Monitor& monitor, MonitorId id,
-                               TimePoint now) {
+MonitorStatus describe_monitor(const Monitor& monitor, MonitorId id, TimePoint now) {
   const bool is_self = id == monitor.get_id();
   const ConsensusStatus own = monitor.get_consensus().get_status(now);
   const ConsensusStatus* consensus = is_self ? &own : monitor.get_consensus().find_status(id, now);
-  MonitorStatus status{.name = context.cluster.monitors[to_integer(id)].name};
+  MonitorStatus status{.name = monitor.get_name(id)};
   if (consensus == nullptr) {
     return status;
   }
@@ -192,8 +191,8 @@ ClusterStatus make_cluster_status(const NodeContext& context, Monitor& monitor) 
   status.is_view_unconfirmed = monitor.get_consensus().is_view_unconfirmed();
   status.is_view_old = find_lost_view(view, evidence).has_value();
   std::ranges::copy(monitor.list_conflicts(evidence.now), std::back_inserter(status.warnings));
-  for (uint32_t index = 0; index < context.cluster.monitors.size(); ++index) {
-    status.monitors.push_back(describe_monitor(context, monitor, MonitorId{index}, evidence.now));
+  for (uint32_t index = 0; index < monitor.count_known_monitors(); ++index) {
+    status.monitors.push_back(describe_monitor(monitor, MonitorId{index}, evidence.now));
   }
   for (size_t index = 0; index < view.hosts.size(); ++index) {
     status.hosts.push_back(describe_host(monitor, evidence, index));

@@ -11,8 +11,9 @@ namespace {
 View make_first_view(const ClusterConfig& pair_config, const View& first_pair_view) {
   View view = make_initial_view(pair_config, first_pair_view.max_lease_timeout);
   view.version += first_pair_view.operator_revision;
-  for (size_t index = 0; index < view.monitors.size(); ++index) {
-    view.monitors[index].address = first_pair_view.monitors.at(index).address;
+  view.monitors.clear();
+  for (const MonitorEntry& monitor : first_pair_view.monitors) {
+    view.monitors.push_back({monitor.name, monitor.address});
   }
   view.wire_level = first_pair_view.wire_level;
   for (const HostEntry& host : first_pair_view.hosts) {

@@ -21,7 +21,7 @@ PeerLinks::PeerLinks(const NodeContext& context, MonitorIdentity identity,
       incarnation_(Incarnation{context.loop.get_random()}),
       conflicts_(conflicts),
       observer_(observer),
-      peer_link_ids_(identity.monitor_count) {}
+      peer_link_ids_(max_monitor_count) {}
 
 Status PeerLinks::listen() {
   return context_.loop
@@ -57,6 +57,9 @@ void PeerLinks::run_tick() {
   for (uint32_t index = to_integer(identity_.monitor) + 1; index < peer_link_ids_.size(); ++index) {
     if (!peer_link_ids_[index]) {
       const std::vector<std::string> addresses = observer_.list_peer_addresses(MonitorId{index});
+      if (addresses.empty()) {
+        break;
+      }
       const std::string& address = addresses[context_.loop.get_random() % addresses.size()];
       const uint64_t id =
           add_link(context_.loop.connect({address, consensus_channel}), MonitorId{index});
@@ -87,7 +90,7 @@ bool PeerLinks::can_send(MonitorId peer) const {
 
 void PeerLinks::send(MonitorId peer, PeerPayload payload) {
   Link& link = links_.at(*peer_link_ids_[to_integer(peer)]);
-  link.connection->send({.receiver = {identity_.cluster_id, peer, identity_.monitor_count},
+  link.connection->send({.receiver = {identity_.cluster_id, peer},
                          .sender = identity_.monitor,
                          .sender_address = context_.node.address,
                          .sender_incarnation = incarnation_,
@@ -97,17 +100,17 @@ void PeerLinks::send(MonitorId peer, PeerPayload payload) {
 bool PeerLinks::is_acceptable(const Link& link, const Message& message) {
   const bool is_expected_sender =
       link.peer ? message.sender == *link.peer : message.sender < identity_.monitor;
-  if (message.receiver == identity_ && is_expected_sender) {
+  if (message.receiver == identity_ && is_expected_sender &&
+      !observer_.list_peer_addresses(message.sender).empty()) {
     return true;
   }
   increment_counter<"membership.peer_rejected">();
   if (!std::exchange(has_logged_mismatch_, true)) {
     log_error(
-        "rejected monitor {}, which expects monitor {} of {} in cluster {:x}; this is monitor {} "
-        "of {} in cluster {:x}",
-        message.sender, message.receiver.monitor, message.receiver.monitor_count,
-        to_integer(message.receiver.cluster_id), identity_.monitor, identity_.monitor_count,
-        to_integer(identity_.cluster_id));
+        "rejected monitor {}, which expects monitor {} in cluster {:x}; this is monitor {} in "
+        "cluster {:x}",
+        message.sender, message.receiver.monitor, to_integer(message.receiver.cluster_id),
+        identity_.monitor, to_integer(identity_.cluster_id));
   }
   return false;
 }
@@ -115,7 +118,7 @@ bool PeerLinks::is_acceptable(const Link& link, const Message& message) {
 // Two processes of one monitor are safe, but would keep superseding each other.
 bool PeerLinks::is_sender_unique(const Link& link, const Message& message) {
   const TimePoint now = context_.loop.get_time();
-  const std::string& name = context_.cluster.monitors[to_integer(message.sender)].name;
+  const std::string name = get_monitor_name(nullptr, context_.cluster, message.sender);
   if (!is_peer_address(message.sender, message.sender_address)) {
     const std::string address = observer_.list_peer_addresses(message.sender).front();
     increment_counter<"membership.peer_address_rejected">();

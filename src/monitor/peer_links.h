@@ -30,7 +30,8 @@ class PeerLinks {
 
     virtual void on_peer_message(MonitorId peer, PeerPayload& payload) = 0;
     virtual void on_peer_disconnect(MonitorId peer) = 0;
-    // Returns where `peer` may be; the first address is the one in the accepted view.
+    // Returns where `peer` may be; the first address is the one in the accepted view. The
+    // result is empty if there is no such monitor.
     virtual std::vector<std::string> list_peer_addresses(MonitorId peer) const = 0;
   };
 

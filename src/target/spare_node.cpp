@@ -155,9 +155,12 @@ class SpareNode final : public Node {
   }
 
   void adopt_topology(PairIndex pair, const SpareOfferReply& reply) {
-    if (pair == PairIndex{} && reply.monitors.size() == cluster_.monitors.size()) {
+    if (pair == PairIndex{} && reply.monitors.size() <= max_monitor_count) {
       pair_count_ = std::clamp(reply.pair_count, pair_count_, max_pair_count);
       for (size_t index = 0; index < reply.monitors.size(); ++index) {
+        if (index == cluster_.monitors.size()) {
+          cluster_.monitors.push_back({.name = reply.monitors[index].name});
+        }
         cluster_.monitors[index].address = reply.monitors[index].address;
       }
     }

@@ -79,6 +79,20 @@ Status add_nodes(ConfigDocument& document, NodeRole role, size_t total_count) {
   return {};
 }
 
+// The monitors would refuse the same changes, but only after the file has been written.
+Status set_monitor_count(ConfigDocument& document, size_t monitor_count) {
+  const size_t previous_count = count_nodes(document, NodeRole::monitor);
+  const bool can_grow =
+      previous_count > 1 && count_nodes(document, NodeRole::target) == targets_per_pair;
+  if (monitor_count < previous_count || (monitor_count > previous_count && !can_grow)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--monitors {}: the cluster has {} monitors; none can be removed, and more "
+                      "can be added only to three or more, with one pair",
+                      monitor_count, previous_count);
+  }
+  return add_nodes(document, NodeRole::monitor, monitor_count);
+}
+
 Status set_pair_count(ConfigDocument& document, size_t pair_count) {
   const size_t previous_count = count_nodes(document, NodeRole::target) / targets_per_pair;
   if (pair_count < previous_count) {
@@ -132,12 +146,6 @@ Result<ConfigDocument> create_local_config(const LocalClusterOptions& options) {
 }
 
 Status update_local_config(ConfigDocument& document, const LocalClusterOptions& options) {
-  const size_t monitor_count = count_nodes(document, NodeRole::monitor);
-  if (options.monitor_count.value_or(monitor_count) != monitor_count) {
-    return make_error(ErrorCode::invalid_argument,
-                      "--monitors {}: the cluster was formatted with {} monitors",
-                      *options.monitor_count, monitor_count);
-  }
   if (options.volume_size) {
     document.values["volume_size"] = *options.volume_size;
   }
@@ -145,6 +153,9 @@ Status update_local_config(ConfigDocument& document, const LocalClusterOptions& 
     document.values["target.store_size"] = *options.store_size;
   }
   Status status = options.host_count ? set_host_count(document, *options.host_count) : Status();
+  if (status && options.monitor_count) {
+    status = set_monitor_count(document, *options.monitor_count);
+  }
   if (status && options.pair_count) {
     status = set_pair_count(document, *options.pair_count);
   }

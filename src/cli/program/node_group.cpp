@@ -128,7 +128,7 @@ class NodeGroup final : public CommandGroup {
   void add_operation_commands() {
     CLI::App& apply = line_.add_admin_command(
         *line_.get_root().get_subcommand("config"), "apply",
-        "Give the running cluster the file's volume_size, min_copies, addresses, hosts and pairs",
+        "Give the running cluster the file's volume_size, min_copies, addresses and nodes",
         [this](AdminContext context) { return apply_configuration(context); });
     add_data_loss_flag(apply, accepts_data_loss_);
 

@@ -170,7 +170,8 @@ HostMemberOptions PairTable::get_member_options() {
 NameLookupClient::Scope PairTable::get_lookup_scope() const {
   NameLookupClient::Scope scope{.pair_count = static_cast<uint32_t>(pairs_.size())};
   const View* view = find_current_view();
-  for (size_t index = 0; index < context_.cluster.monitors.size(); ++index) {
+  const size_t count = view != nullptr ? view->monitors.size() : context_.cluster.monitors.size();
+  for (size_t index = 0; index < count; ++index) {
     scope.monitor_addresses.push_back(view != nullptr ? view->monitors.at(index).address
                                                       : context_.cluster.monitors[index].address);
   }

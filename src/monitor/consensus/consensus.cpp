@@ -18,14 +18,15 @@ constexpr Backoff campaign_backoff{4 * campaign_delay, 16 * campaign_delay};
 
 }  // namespace
 
-Consensus::Consensus(MonitorId self, size_t monitor_count, Incarnation process,
+Consensus::Consensus(MonitorId self, size_t file_monitor_count, Incarnation process,
                      ConsensusState state, TimePoint now)
     : self_(self),
+      file_monitor_count_(file_monitor_count),
       process_(process),
-      peers_(monitor_count),
+      peers_(max_monitor_count),
       state_(std::move(state)),
       write_time_(now - campaign_delay) {
-  state_.generations.values.resize(monitor_count);
+  reserve_generations(file_monitor_count_);
   durable_ = state_;
   if (is_collecting_reports()) {
     start_recovery();
@@ -43,17 +44,17 @@ const ConsensusStatus* Consensus::find_status(MonitorId peer_id, TimePoint now) 
 template <class Predicate>
 bool Consensus::has_majority(TimePoint now, Predicate matches) const {
   size_t count = 1;
-  for (uint32_t index = 0; index < peers_.size(); ++index) {
+  for (uint32_t index = 0; index < get_monitor_count(); ++index) {
     const ConsensusStatus* status = find_status(MonitorId{index}, now);
     if (status != nullptr && status->condition == DiskCondition::current && matches(*status)) {
       ++count;
     }
   }
-  return count >= get_majority(peers_.size());
+  return is_voter() && count >= get_majority(get_monitor_count());
 }
 
 const ConsensusStatus* Consensus::find_leader(TimePoint now) const {
-  for (uint32_t index = 0; index < peers_.size(); ++index) {
+  for (uint32_t index = 0; index < get_monitor_count(); ++index) {
     const ConsensusStatus* status = find_status(MonitorId{index}, now);
     if (status != nullptr && status->role == ConsensusRole::leader && status->term == state_.term) {
       return status;
@@ -98,6 +99,7 @@ ConsensusStatus Consensus::get_status(TimePoint now) const {
           is_current() && is_durable() && !is_leader() && find_leader(now) == nullptr,
       .confirmed_cold_start = durable_.view->confirmed_cold_start,
       .is_in_service = is_in_service(now),
+      .monitor_count = static_cast<uint32_t>(durable_.view->monitors.size()),
       .is_disk_stalled = floor_stall_ >= min_reported_disk_stall ||
                          (writing_ && now - write_time_ >= min_reported_disk_stall)};
 }
@@ -161,7 +163,13 @@ void Consensus::handle_message(MonitorId sender, ConsensusMessage message, TimeP
   }
 }
 
+void Consensus::reserve_generations(size_t count) {
+  std::vector<Generation>& values = state_.generations.values;
+  values.resize(std::max(values.size(), std::min(count, max_monitor_count)));
+}
+
 void Consensus::record_generations(const Generations& generations) {
+  reserve_generations(generations.values.size());
   const Generation own = state_.generations.get_generation(self_);
   is_dirty_ = state_.generations.merge_generations(generations) || is_dirty_;
   if (state_.generations.get_generation(self_) != own) {
@@ -347,12 +355,12 @@ bool Consensus::discard_abandoned_state() {
   };
   if (!is_collecting_reports() || writing_ ||
       std::cmp_less(std::ranges::count_if(peers_, is_serving_without_it),
-                    get_majority(peers_.size()))) {
+                    get_majority(get_monitor_count()))) {
     return false;
   }
   increment_counter<"membership.monitor_state_discarded">();
   state_ = {.condition = DiskCondition::lost};
-  state_.generations.values.resize(peers_.size());
+  reserve_generations(file_monitor_count_);
   durable_ = state_;
   committed_ = {};
   peers_.assign(peers_.size(), {});
@@ -362,6 +370,11 @@ bool Consensus::discard_abandoned_state() {
 
 bool Consensus::has_reported(MonitorId peer) const {
   const std::optional<ConsensusStatus>& status = peers_[to_integer(peer)].status;
+  // I22: until it has stored this monitor's addition, it may sync floors with a smaller majority.
+  if (status && status->condition == DiskCondition::current &&
+      status->monitor_count <= to_integer(self_)) {
+    return false;
+  }
   return status && !state_.generations.is_superseded(peer, status->generations) &&
          status->generations.get_generation(self_) == state_.generations.get_generation(self_);
 }
@@ -369,13 +382,13 @@ bool Consensus::has_reported(MonitorId peer) const {
 // I16. Either enough current monitors have reported to intersect every majority that included this
 // one, or every monitor has, and nothing shows that a majority of the disks lacks writes.
 void Consensus::continue_recovery(bool is_confirmed_by_members, Duration wall_time) {
-  if (!is_collecting_reports()) {
+  if (!is_collecting_reports() || !is_voter()) {
     return;
   }
   size_t report_count = 1;
   size_t intact_disk_count = state_.condition != DiskCondition::lost ? 1 : 0;
   size_t current_count = 0;
-  for (uint32_t index = 0; index < peers_.size(); ++index) {
+  for (uint32_t index = 0; index < get_monitor_count(); ++index) {
     const std::optional<ConsensusStatus>& status = peers_[index].status;
     if (has_reported(MonitorId{index}) && status->get_rank() <= state_.get_rank()) {
       ++report_count;
@@ -383,8 +396,8 @@ void Consensus::continue_recovery(bool is_confirmed_by_members, Duration wall_ti
       current_count += status->condition == DiskCondition::current ? 1 : 0;
     }
   }
-  const size_t majority = get_majority(peers_.size());
-  const bool has_all_reports = report_count == peers_.size() && intact_disk_count >= majority;
+  const size_t majority = get_majority(get_monitor_count());
+  const bool has_all_reports = report_count == get_monitor_count() && intact_disk_count >= majority;
   if (current_count >= majority) {
     finish_recovery();
   } else if (has_all_reports && is_confirmed_by_members) {
@@ -436,6 +449,10 @@ Status Consensus::force_recovery(const ViewPointer& member_view, Duration wall_t
   if (state_.view->version == 0) {
     return make_error(ErrorCode::unavailable,
                       "no view is available from its disk, another monitor, a target or a host");
+  }
+  if (!is_voter()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the newest view lacks this monitor; `fencevol config apply` adds it");
   }
   const uint64_t floor = make_epoch_floor(get_known_floor(), wall_time, 0);
   start_recovery(floor - floor % override_generation_step);

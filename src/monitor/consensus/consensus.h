@@ -75,6 +75,7 @@ struct ConsensusStatus {
   Generation confirmed_cold_start;  // Of the accepted view.
   bool is_in_service =
       false;  // It is part of a majority of current monitors with a confirmed view.
+  uint32_t monitor_count = 0;    // In the accepted view.
   bool is_disk_stalled = false;  // For `status`; see min_reported_disk_stall.
   bool operator==(const ConsensusStatus&) const = default;
 };
@@ -86,7 +87,8 @@ struct ConsensusMessage {
 
 class Consensus {
  public:
-  Consensus(MonitorId self, size_t monitor_count, Incarnation process, ConsensusState state,
+  // `file_monitor_count` applies while there is no view.
+  Consensus(MonitorId self, size_t file_monitor_count, Incarnation process, ConsensusState state,
             TimePoint now);
 
   // Inputs. Call run_tick() at randomized intervals; that separates competing candidates.
@@ -131,6 +133,13 @@ class Consensus {
   // Whether this monitor is, or follows, a leader that has committed in its term.
   bool has_quorum(TimePoint now) const;
   const Generations& get_generations() const { return state_.generations; }
+  // Majorities are those of the accepted view, committed or not. An addition is proposed only after
+  // a commit in the leader's term, so all majorities that can be in use intersect.
+  uint32_t get_monitor_count() const {
+    return state_.view->monitors.empty() ? file_monitor_count_ : state_.view->monitors.size();
+  }
+  // False for a monitor that is yet to be added.
+  bool is_voter() const { return to_integer(self_) < get_monitor_count(); }
   Incarnation get_process() const { return process_; }
   uint64_t get_term() const { return state_.term; }
   const ViewPointer& get_accepted_view() const { return state_.view; }
@@ -157,6 +166,7 @@ class Consensus {
   bool may_be_reformatted(const ConsensusStatus& peer) const;
   bool is_durable() const { return !is_dirty_ && !writing_; }
 
+  void reserve_generations(size_t count);
   void record_generations(const Generations& generations);
   void follow_status(MonitorId sender, ConsensusMessage message);
   void learn_commit(Ballot committed);
@@ -170,6 +180,7 @@ class Consensus {
   void finish_recovery();
 
   const MonitorId self_;
+  const uint32_t file_monitor_count_;
   const Incarnation process_;
   std::vector<Peer> peers_;  // Indexed by MonitorId. The own element stays empty.
 

@@ -99,7 +99,8 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
                           TimePoint now, std::string_view readmitted_name) {
   MajorityEvaluator evaluator(observations, monitor_count);
   const auto is_unanswered = [monitor_count](const Heartbeat& heartbeat) {
-    const size_t unreachable_count = std::popcount(heartbeat.unreachable_monitors);
+    const size_t unreachable_count =
+        std::popcount(heartbeat.unreachable_monitors & ((1U << monitor_count) - 1));
     return unreachable_count >= get_majority(monitor_count);
   };
   const auto describe_member = [&](Incarnation incarnation, Presence presence) {

@@ -26,8 +26,9 @@ template <class Entry>
 Status check_same_nodes(std::string_view key, const std::vector<Entry>& current,
                         const std::vector<Entry>& desired) {
   if (!std::ranges::equal(current, desired, {}, &Entry::name, &Entry::name)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "{}: their number, names and order cannot change after `format`", key);
+    return make_error(ErrorCode::invalid_argument, "{}: {} cannot change after `format`", key,
+                      key == "monitors" ? "more can be appended, but the entries' names and order"
+                                        : "their number, names and order");
   }
   for (const Entry& entry : desired) {
     if (entry.address.empty() || entry.address.size() > max_name_size) {
@@ -362,6 +363,10 @@ std::vector<std::string> list_config_differences(const View& view, const Desired
   if (desired.min_copies != view.min_copies) {
     differences.push_back(
         fmt::format("min_copies is {}, not {}", view.min_copies, desired.min_copies));
+  }
+  if (desired.monitors.size() != view.monitors.size()) {
+    differences.push_back(fmt::format("the number of monitors is {}, not {}", view.monitors.size(),
+                                      desired.monitors.size()));
   }
   add_address_differences(view.monitors, desired.monitors, differences);
   add_address_differences(view.targets, apply_replacements(view, desired).targets, differences);

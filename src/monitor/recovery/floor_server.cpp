@@ -87,8 +87,8 @@ void FloorServer::save_floors() {
 
 void FloorServer::send_reply(Session& session) {
   if (consensus_.is_current()) {
-    session.connection->send(
-        {durable_floors_.get_floor(session.shard), consensus_.get_generations()});
+    session.connection->send({durable_floors_.get_floor(session.shard),
+                              consensus_.get_generations(), consensus_.get_monitor_count()});
   }
 }
 

@@ -202,11 +202,6 @@ Task<Result<LoadedState>> StateFile::read_contents(Contents& contents) {
       return LoadedState{{.condition = DiskCondition::lost}, loss_description_, contents.floors};
     });
   }
-  if (contents.state->monitor_count != context_.cluster.monitors.size()) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "{} was formatted for {} monitors; the configuration has {}", get_path(),
-                         contents.state->monitor_count, context_.cluster.monitors.size());
-  }
   LoadedState loaded = evaluate_state(*contents.state);
   loaded.floors = contents.floors;
   co_return loaded;
@@ -357,7 +352,7 @@ Task<> StateFile::read_floors(Contents& contents) {
 Task<Status> StateFile::save(ConsensusState state) {
   const StoredState slot{.cluster_id = context_.cluster.cluster_id,
                          .monitor_name = context_.node.name,
-                         .monitor_count = static_cast<uint32_t>(context_.cluster.monitors.size()),
+                         .monitor_count = static_cast<uint32_t>(state.view->monitors.size()),
                          .sequence = ++sequence_,
                          .write_id = make_write_id(context_.loop.get_random(), state),
                          .generations = state.generations,

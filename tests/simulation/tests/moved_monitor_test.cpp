@@ -49,7 +49,7 @@ TEST_F(MovedMonitor, CountsAPeerThatHasClosedItsLinkDuringTheColdStart) {
 TEST_F(MovedMonitor, ConfigApplyAcceptsAMonitorThatAlreadyVotesAtTheNewAddress) {
   move_last_monitor();
   const AddressAnnouncement announcement{
-      {config.cluster_id, MonitorId{2}, 3},
+      {config.cluster_id, MonitorId{2}},
       {.name = config.monitors[2].name, .address = config.monitors[2].address}};
   for (const size_t index : {0, 1}) {
     ASSERT_TRUE(simulator.run_task(call_remote<std::monostate>(

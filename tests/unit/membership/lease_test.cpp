@@ -107,18 +107,29 @@ TEST_F(TargetLeaseTest, AccountsForEarlierProcessesOfTheMonitorAndOfTheTarget) {
   EXPECT_EQ(get_leased_version(2300ms), 6);
 }
 
-TEST(RenewableLeaseTest, RunsUntilTheGrantsOfAMajorityExpire) {
-  RenewableLease lease(identity.epoch, 3);
-  lease.add_grant(MonitorId{0}, start_time + 5s, {}, start_time);
+TEST(RenewableLeaseTest, NeedsAMajorityOfTheMonitorsThatItsGrantsList) {
+  RenewableLease lease(identity.epoch);
+  lease.add_grant(MonitorId{0}, start_time + 5s, {}, 3, start_time);
+  lease.add_grant(MonitorId{1}, start_time + 5s, {}, 4, start_time);
+  lease.add_grant(MonitorId{4}, start_time + 1s, {}, 4, start_time);
   EXPECT_FALSE(lease.is_held(start_time));
-  lease.add_grant(MonitorId{2}, start_time + 1s, {}, start_time);
+  lease.add_grant(MonitorId{3}, start_time + 2s, {}, 4, start_time);
+  EXPECT_TRUE(lease.is_held(start_time + 1s));
+  EXPECT_FALSE(lease.is_held(start_time + 2s));
+}
+
+TEST(RenewableLeaseTest, RunsUntilTheGrantsOfAMajorityExpire) {
+  RenewableLease lease(identity.epoch);
+  lease.add_grant(MonitorId{0}, start_time + 5s, {}, 3, start_time);
+  EXPECT_FALSE(lease.is_held(start_time));
+  lease.add_grant(MonitorId{2}, start_time + 1s, {}, 3, start_time);
   EXPECT_EQ(lease.get_held_duration(start_time + 999ms), 999ms);
   EXPECT_FALSE(lease.is_held(start_time + 1s));
 
-  lease.add_grant(MonitorId{1}, start_time + 3s, {}, start_time + 2s);
+  lease.add_grant(MonitorId{1}, start_time + 3s, {}, 3, start_time + 2s);
   EXPECT_EQ(lease.get_held_duration(start_time + 2500ms), 500ms);
   lease.revoke();
-  lease.add_grant(MonitorId{1}, start_time + 4s, {}, start_time + 2500ms);
+  lease.add_grant(MonitorId{1}, start_time + 4s, {}, 3, start_time + 2500ms);
   EXPECT_FALSE(lease.is_held(start_time + 2500ms));
 }
 

@@ -1,6 +1,7 @@
 // Random faults against the rules of ViewChecker, followed by a check of liveness.
 // FENCEVOL_SEED_COUNT sets the number of seeds, and FENCEVOL_FIRST_SEED the first one.
 
+#include "monitor/policy/monitor_addition.h"
 #include "simulation/simulator/environment.h"
 #include "unit/membership/test_cluster.h"
 
@@ -9,8 +10,9 @@ namespace {
 
 class FaultRun : private TestCluster {
  public:
-  explicit FaultRun(uint64_t seed)
-      : TestCluster(std::array{3, 5, 3, 1, 3, 5, 3, 7}[seed % 8], 3, seed),
+  explicit FaultRun(uint64_t seed) : FaultRun(seed, std::array{3, 5, 3, 1, 3, 5, 3, 7}[seed % 8]) {}
+  FaultRun(uint64_t seed, size_t monitor_count)
+      : TestCluster(monitor_count, 3, seed),
         random_(simulator.get_random()),
         names_(list_node_names()) {}
 
@@ -30,7 +32,74 @@ class FaultRun : private TestCluster {
     expect_recovery();
   }
 
+  // The cluster starts with three monitors, and gets the others during the faults.
+  void run_faults_with_additions() {
+    const std::vector<NodeConfig> monitors = config.monitors;
+    config.monitors.resize(3);
+    format_monitors();
+    for (const NodeConfig& node : config.monitors) {
+      start_monitor_on(node.name, node.name);  // With a file that lacks the others.
+    }
+    config.monitors = monitors;
+    for (const std::string& name : std::span(names_).subspan(3)) {
+      get_machine(name).get_clock().set_drift(random_.draw_one_of({-0.05, 0.0, 0.05}));
+      start_node(name);
+    }
+    ASSERT_TRUE(wait_until([this] { return is_healthy(); }));
+    proposed_count_ = 3;
+    for (size_t step = 0; step < 150 && !testing::Test::HasFailure(); ++step) {
+      if (random_.draw_chance(0.1)) {
+        heal_all_faults();
+        simulator.run_for(random_.draw_duration(0s, 3s));
+      }
+      // The next fault then interrupts the addition.
+      const bool is_proposed = propose_addition();
+      simulator.run_for(is_proposed ? random_.draw_duration(0s, 5ms) : 0s);
+      inject_fault();
+      simulator.run_for(random_.draw_duration(0s, random_.draw_one_of<Duration>({2ms, 50ms, 1s})));
+      checker.check_leases();
+    }
+    heal_all_faults();
+    EXPECT_TRUE(wait_until([this] {
+      propose_addition();
+      return get_view().monitors.size() == config.monitors.size();
+    }));
+    expect_recovery();
+  }
+
  private:
+  // Unlike `config apply`, it does not check that the monitors run, on which no safety depends.
+  bool propose_addition() {
+    const std::string leader_name = find_leader();
+    if (leader_name.empty() || !are_voters_current()) {
+      return false;
+    }
+    Monitor& leader = *find_monitor(leader_name);
+    const View& view = leader.get_view();
+    if (view.monitors.size() == config.monitors.size() ||
+        leader.get_consensus().is_view_unconfirmed()) {
+      return false;
+    }
+    Result<Decision> decision = decide_monitor_addition(
+        view, DesiredConfig::make_from_config(config), std::vector(view.monitors.size(), true),
+        leader.get_monitor_count_age());
+    if (decision) {
+      proposed_count_ = std::max(proposed_count_, decision->view.monitors.size());
+      leader.propose_decision(std::move(*decision));
+    }
+    return decision.has_value();
+  }
+
+  bool are_first_monitors_current(size_t count) {
+    return std::ranges::all_of(std::span(config.monitors).first(count), [&](const auto& node) {
+      return is_current(node.name) && !is_superseded(node.name);
+    });
+  }
+
+  bool are_voters_current() {
+    return are_first_monitors_current(find_monitor(find_leader())->get_view().monitors.size());
+  }
+
   void inject_fault() {
     const std::string name = random_.draw_chance(0.5) ? random_.draw_element(config.monitors).name
                                                       : random_.draw_element(names_);
@@ -92,10 +161,7 @@ class FaultRun : private TestCluster {
 
   // The fault model: one monitor at a time has a stale disk, and it is not the only monitor.
   bool may_lose_monitor_disk() {
-    return config.monitors.size() > 1 &&
-           std::ranges::all_of(config.monitors, [&](const auto& node) {
-             return is_current(node.name) && !is_superseded(node.name);
-           });
+    return config.monitors.size() > 1 && are_first_monitors_current(proposed_count_);
   }
 
   // An old machine is current until it hears of its successor.
@@ -183,6 +249,7 @@ class FaultRun : private TestCluster {
   Random& random_;
   const std::vector<std::string> names_;
   std::map<std::string, DiskSnapshot> snapshots_;
+  size_t proposed_count_ = config.monitors.size();  // The most monitors that a view has had.
 };
 
 constexpr uint64_t batch_count = 8;
@@ -196,6 +263,16 @@ TEST_P(RandomFaultTest, ViewsAgreeAndNoLeaseOutlivesItsEpoch) {
   for (uint64_t seed = first_seed + GetParam(); seed < first_seed + seed_count;
        seed += batch_count) {
     FaultRun(seed).run_faults();
+    ASSERT_FALSE(HasFailure()) << "seed " << seed;
+  }
+}
+
+TEST_P(RandomFaultTest, AddedMonitorsSplitNoViewAndProlongNoLease) {
+  const uint64_t first_seed = read_environment("FENCEVOL_FIRST_SEED", 1);
+  const uint64_t seed_count = read_environment("FENCEVOL_SEED_COUNT", 200) / 4;
+  for (uint64_t seed = first_seed + GetParam(); seed < first_seed + seed_count;
+       seed += batch_count) {
+    FaultRun(seed, seed % 4 == 0 ? 7 : 5).run_faults_with_additions();
     ASSERT_FALSE(HasFailure()) << "seed " << seed;
   }
 }

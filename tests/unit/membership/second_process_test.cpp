@@ -10,7 +10,7 @@ class SecondMonitor final : private PeerLinks::Observer {
  public:
   explicit SecondMonitor(const NodeContext& context)
       : context_(context),
-        links_(context_, {context.cluster.cluster_id, MonitorId{0}, 3}, conflicts_, *this),
+        links_(context_, {context.cluster.cluster_id, MonitorId{0}}, conflicts_, *this),
         timer_(context.loop.create_timer([this] { run_tick(); })) {
     run_tick();
   }
@@ -30,6 +30,9 @@ class SecondMonitor final : private PeerLinks::Observer {
   }
   void on_peer_disconnect(MonitorId /*peer*/) override {}
   std::vector<std::string> list_peer_addresses(MonitorId peer) const override {
+    if (to_integer(peer) >= context_.cluster.monitors.size()) {
+      return {};
+    }
     return {context_.cluster.monitors[to_integer(peer)].address};
   }
 
