@@ -75,15 +75,19 @@ disks and, in parentheses, of all but the busiest 1%. Semicolons separate runs.
 
 | Disk, MB/s | Release 328edd5 | First controller | No limit | Keep 10 ms | **Keep 20 ms** |
 |--:|---|---|---|---|---|
-| 55 | 29 (29) | 2,919 (25) | | 113 (107) | 40 (39) |
-| 45 | 58 (56) | 4,865 (44) | 1,812 (537) | 1,451 (105) | 1,778 (363); 489 (106) |
+| 55 | 29 (29); 24 (23); 27 (26) | 2,919 (25); 2,802 (27); 1,015 (25) | | 113 (107) | 40 (39); 204 (32); 44 (42) |
+| 45 | 58 (56); 50 (48); 66 (62) | 4,865 (44) | 1,812 (537) | 1,451 (105) | 1,778 (363); 489 (106); 1,116 (101); 1,619 (178); 1,686 (141) |
 | 38 | 281 (220) | 6,409 (514) | | 6,140 (1,267) | 4,362 (312) |
 | The real disk | 61 (59) | 19 (13) | | | 27 (26) |
+| The same at `--scale 8` | 1,544 (793) | 1,963 (923) | | | 1,711 (872) |
 
-The real disk was not busy in that run, so it shows only noise. An earlier set of 8 s, with an earlier form of the controller, had 2,902 ms at 55 MB/s, and the release 3,020.
+The real disk is shared, and its two runs decide nothing: all versions were fast in one and slow in the other. An earlier set of 8 s, with an earlier form of the controller, had 2,902 ms at 55 MB/s, and the release 3,020.
 
 At 45 and 38 MB/s the first 8 to 15 s after the prefill are a true overload, also without any limit and with `dirty_timeout = 1s`. The backlog then drains within 2 s, and the p99 of
-the following seconds is about 35 ms at 45 MB/s. The first controller never drained it. The release had no such phase in these runs; what uses the bandwidth was not traced.
+the following seconds is about 35 ms at 45 MB/s. The first controller never drained it. The release has no such phase. It is that of a new store: the prewriter fills each
+segment before its first use, at the log's own rate, and the backlog ended when its counter stopped at 901 MB. Use a longer warm-up to measure the steady state.
+
+With the first controller, all three `WorkConservation` tests fail. The nearly full disk then carries 11,700 of 17,400 blocks/s, at a p99 of 998 ms instead of 76.
 
 The price is K690: two bounds of `FairShare` are expected failures.
 

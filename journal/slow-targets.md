@@ -58,7 +58,8 @@ every queue was wrong. Six runs on eight cores, from an eighth of the fleet to a
 | **Time four timers of 1 ms in a row on the same thread** | Chosen. Their lateness is what a device without latency would show. It runs only after a tick with writes of 7 ms or more |
 
 A target reports its writes as slow only if they take over twice that lateness. A slow disk behind a thread that is as slow stays in sync.
-`SlowDisk.IsNotInferredFromALateThread` fails without this condition.
+`SlowDisk.IsNotInferredFromALateThread` fails without this condition. One full-size run of each of the three workloads then had no
+exclusion. Those runs also had the fix of the backlog itself (903916dd), so they do not test this rule alone.
 
 ## What remains
 
