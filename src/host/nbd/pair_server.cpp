@@ -107,6 +107,10 @@ void PairServer::set_reachable(bool is_reachable) {
 
 Task<Status> PairServer::wait_for_epoch() {
   while (!is_serving() && !refusal_) {
+    // A stopping host joins no more, and its stop waits for the callers.
+    if (is_stopping_) {
+      co_return make_error(ErrorCode::unavailable, "the host is stopping");
+    }
     co_await changes_.wait_for_change();
   }
   co_return is_serving() ? Status() : tl::unexpected(*refusal_);
@@ -191,6 +195,8 @@ void PairServer::start_scan() {
 }
 
 void PairServer::shut_down(const std::set<ProcessIdentity>& lock_holders) {
+  is_stopping_ = true;
+  changes_.notify_waiters();
   attachments_.shut_down();
   pending_reconnects_->shut_down();
   pending_reconnects_->forbid_resume_if_under_lock(lock_holders);

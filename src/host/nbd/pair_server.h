@@ -140,6 +140,7 @@ class PairServer {
   DiskManager* disks_ = nullptr;
   uint64_t ended_epoch_count_ = 0;
   std::optional<Error> refusal_;
+  bool is_stopping_ = false;
   bool is_reachable_ = true;
   bool has_unchecked_names_ = false;
   MemoryAccount memory_;
@@ -151,7 +152,7 @@ class PairServer {
   size_t running_lookup_count_ = 0;
   bool is_scanning_ = false;
   std::shared_ptr<Query<DiskList>> next_scan_ = std::make_shared<Query<DiskList>>();
-  ChangeNotifier changes_;  // Of `disks_`, `refusal_`, `is_reachable_` and the queries.
+  ChangeNotifier changes_;  // Of `disks_`, `refusal_`, the flags and the queries.
   TaskScope epoch_tasks_;
 };
 
