@@ -37,9 +37,14 @@ Task<Result<ReadyHost>> wait_for_host(EventLoop& loop, const NodeConfig& host, T
 
 Status run_admin_command(const ClusterConfig& cluster,
                          Function<Task<Status>(AdminContext)> command) {
-  return create_system_runtime({.key_file = cluster.key_file}).and_then([&](auto runtime) {
-    return runtime->run_task(command({runtime->get_main_loop(), cluster}));
-  });
+  const auto runtime = create_system_runtime({.key_file = cluster.key_file});
+  if (!runtime) {
+    // ErrorCode::not_found for the key file would tell a program that its disk does not exist.
+    const Error& error = runtime.error();
+    return make_error(error.code == ErrorCode::not_found ? ErrorCode::invalid_argument : error.code,
+                      "{}", error.message);
+  }
+  return (*runtime)->run_task(command({(*runtime)->get_main_loop(), cluster}));
 }
 
 Task<Result<SpareState>> fetch_spare_state(EventLoop& loop, std::string address) {
@@ -71,7 +76,8 @@ Task<std::vector<Result<HostStatistics>>> fetch_host_statistics(AdminContext con
 
 Task<Result<const NodeConfig*>> find_ready_host(AdminContext context) {
   const std::vector<NodeConfig>& hosts = context.cluster.hosts;
-  Result<ReadyHost> best = make_error(ErrorCode::not_found, "the configuration lists no hosts");
+  Result<ReadyHost> best =
+      make_error(ErrorCode::invalid_argument, "the configuration lists no hosts");
   size_t pending_count = hosts.size();
   Condition answered;
   bool is_search_over = false;

@@ -1,11 +1,13 @@
 #include "cli/output.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/posix.h"
 #include "base/units.h"
@@ -15,13 +17,37 @@ namespace {
 
 int output_error = 0;  // The errno of the first failed write to the standard output.
 
-ssize_t write_output(void* /*cookie*/, const char* data, size_t size) {
-  for (size_t done = 0; done < size && output_error == 0;) {
-    if (const ssize_t count = ::write(STDOUT_FILENO, data + done, size - done); count >= 0) {
+struct JsonOutput {
+  std::optional<std::string> captured_text;
+  Json outcome_fields = Json::object();
+  bool has_report = false;
+};
+
+JsonOutput& get_json_output() {
+  static JsonOutput output;
+  return output;
+}
+
+std::string format_json(const Json& value, int indent) {
+  return value.dump(indent, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+void write_to_descriptor(std::string_view text) {
+  for (size_t done = 0; done < text.size() && output_error == 0;) {
+    if (const ssize_t count = ::write(STDOUT_FILENO, text.data() + done, text.size() - done);
+        count >= 0) {
       done += count;
     } else if (errno != EINTR) {
       output_error = errno;
     }
+  }
+}
+
+ssize_t write_output(void* /*cookie*/, const char* data, size_t size) {
+  if (std::optional<std::string>& text = get_json_output().captured_text) {
+    text->append(data, size);
+  } else {
+    write_to_descriptor({data, size});
   }
   return static_cast<ssize_t>(size);
 }
@@ -80,10 +106,20 @@ void print_json_table(const Json& entries, const std::vector<Column>& columns) {
 }
 
 void print_json(const Json& value) {
-  fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
+  std::fflush(stdout);
+  get_json_output().has_report = true;
+  write_to_descriptor(format_json(value, 2));
 }
 
-void print_json_outcome(const Status& status) {
+void capture_text_output() {
+  get_json_output().captured_text.emplace();
+}
+
+void set_outcome_field(const std::string& key, Json value) {
+  get_json_output().outcome_fields[key] = std::move(value);
+}
+
+void print_json_outcome(const Status& status, bool is_output_reserved) {
   // Indexed by ErrorCode. Programs rely on these names.
   constexpr std::array code_names{"invalid_argument",   "not_found",
                                   "already_exists",     "busy",
@@ -98,7 +134,18 @@ void print_json_outcome(const Status& status) {
     outcome["error"] = {{"code", index < code_names.size() ? code_names[index] : "unknown"},
                         {"message", status.error().message}};
   }
-  print_json(outcome);
+  std::fflush(stdout);
+  JsonOutput& output = get_json_output();
+  outcome.update(output.outcome_fields);
+  const std::string text = std::exchange(output.captured_text, std::nullopt).value_or("");
+  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
+    outcome["messages"].push_back(std::string(line));
+  }
+  if (!output.has_report && !is_output_reserved) {
+    print_json(outcome);
+  } else if (!output.has_report || !status) {
+    print_to_standard_error(format_json(outcome, -1));
+  }
 }
 
 void print_note(const std::string& message) {

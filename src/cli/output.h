@@ -26,9 +26,18 @@ struct Column {
 // Prints a row for each object of the array `entries`. A size is recognized by its key.
 void print_json_table(const Json& entries, const std::vector<Column>& columns);
 
+// Prints a command's report, which then is all of the standard output.
 void print_json(const Json& value);
-// Prints {"ok": true}, or {"ok": false, "error": {"code": ..., "message": ...}}.
-void print_json_outcome(const Status& status);
+
+// From this call on, the lines that are written to `stdout` become the outcome's "messages".
+void capture_text_output();
+// Adds a result of the command to its outcome.
+void set_outcome_field(const std::string& key, Json value);
+// Prints {"ok": true, ...}, or {"ok": false, "error": {"code": ..., "message": ...}, ...}. After a
+// report, it prints only a failure. That goes to the standard error, in one line, as does any
+// outcome if `is_output_reserved`.
+void print_json_outcome(const Status& status, bool is_output_reserved);
+
 // These two ignore errors, so that a closed terminal does not end a command.
 void print_note(const std::string& message);
 void print_to_standard_error(std::string_view text);

@@ -149,12 +149,12 @@ using HostAdminRequest =
                  HostStatisticsRequest, ReleaseDiskRequest, RepairMetadataRequest,
                  FindDiskPairRequest, CreateSnapshotsRequest, DeleteSnapshotsRequest,
                  RollBackRequest, CloneRequest, ListSnapshotsRequest, ImportDifferenceRequest,
-                 SetDiskLimitsRequest, MoveDiskRequest, MoveProgressRequest>;
+                 SetDiskLimitsRequest, MoveDiskRequest, MoveProgressRequest, ListDiskUsageRequest>;
 using HostAdminResponse =
     std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport, HostReadiness,
                  std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics,
                  ReleaseDiskRequest::Response, RepairReport, RpcProbe, PairIndex, SnapshotCreation,
-                 std::vector<SnapshotInfo>, MoveProgress>;
+                 std::vector<SnapshotInfo>, MoveProgress, std::vector<DiskUsage>>;
 
 struct HostAdminCall {
   Duration

@@ -468,6 +468,9 @@ void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAd
           [&](ListSnapshotsRequest& list) {
             disks.list_snapshots(std::move(list), finish_scan, scan_cancellation);
           },
+          [&](ListDiskUsageRequest& list) {
+            disks.list_disk_usage(std::move(list), finish_scan, scan_cancellation);
+          },
           [](FindDiskPairRequest&) {},
           [](MoveDiskRequest&) {},
           [](MoveProgressRequest&) {},

@@ -193,6 +193,7 @@ Result<int> compare_and_write(const DiskLocation& disk, uint64_t offset,
                                        new_bytes->data(), new_bytes->size(), &is_written));
       })
       .map([&] {
+        set_outcome_field("is_written", is_written);
         if (!is_written) {
           print_note(fmt::format("the bytes at offset {} differ from EXPECTED", offset));
         }
@@ -208,6 +209,7 @@ Result<int> assign_bit(const DiskLocation& disk, uint64_t bit_index, bool value)
         return convert_atomic_status(assign(handle.get(), bit_index, &old_value));
       })
       .map([&] {
+        set_outcome_field("old_value", old_value ? 1 : 0);
         fmt::print("{:d}\n", old_value);
         return EXIT_SUCCESS;
       });

@@ -56,7 +56,10 @@ Result<AttachRequest> make_request(const client::AttachmentClient& host,
 Status attach_disks(const client::AttachmentClient& host, const AttachOptions& options) {
   return make_request(host, options)
       .and_then([&](const AttachRequest& request) { return host.attach_disks(request); })
-      .map([](ClientToken token) { fmt::print("{}\n", format_client_token(token)); });
+      .map([](ClientToken token) {
+        set_outcome_field("token", format_client_token(token));
+        fmt::print("{}\n", format_client_token(token));
+      });
 }
 
 Status print_attachments(const client::AttachmentClient& host, const std::string& client,

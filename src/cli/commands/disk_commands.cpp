@@ -79,6 +79,10 @@ Task<Result<std::monostate>> create_in_pair(AdminContext pair, CreateDisksReques
 
 }  // namespace
 
+const char* get_policy_name(DiskPolicy policy) {
+  return policy == DiskPolicy::single_writer ? "single-writer" : "shared";
+}
+
 Task<std::vector<PairUsage>> fetch_pair_usages(const PairSet& pairs) {
   const auto statuses = co_await pairs.call_each_pair<ClusterStatus>(
       [](AdminContext pair) { return fetch_quorum_status(pair.loop, pair.cluster); });
@@ -239,7 +243,7 @@ Task<Status> print_disk_description(AdminContext context, std::string name, Outp
     disk = co_await query_host(context, DescribeDiskRequest{name}, timeout);
   } while (!disk);
   const DiskUsers users = co_await find_disk_users(context, name);
-  const char* policy = disk->policy == DiskPolicy::single_writer ? "single-writer" : "shared";
+  const char* policy = get_policy_name(disk->policy);
   const DiskLimits& limits = disk->limits;
   if (format == OutputFormat::json) {
     const auto format_limit = [](uint64_t limit) { return limit == 0 ? Json() : Json(limit); };

@@ -9,6 +9,8 @@ namespace fencevol {
 class PairSet;
 struct PairUsage;
 
+const char* get_policy_name(DiskPolicy policy);
+
 // A pair that does not answer counts as unavailable.
 Task<std::vector<PairUsage>> fetch_pair_usages(const PairSet& pairs);
 

@@ -18,6 +18,7 @@ class ApplicationGroup final : public CommandGroup {
           return take_command_verbatim().and_then(
               [this] { return run_under_lock(disk_, lock_options_); });
         });
+    line_.reserve_output(lock);
     lock.add_option("COMMAND", lock_options_.command, "Killed if the lock is lost")->required();
     lock.add_option("--offset", lock_options_.offset, "The start of the range; default 0")
         ->type_name("SIZE")
@@ -54,7 +55,10 @@ class ApplicationGroup final : public CommandGroup {
       return line_.find_socket_path()
           .map([this](const std::string& value) { disk_.socket_path = value; })
           .and_then(action)
-          .map([this](int exit_status) { line_.set_exit_status(exit_status); });
+          .map([this](int exit_status) {
+            line_.set_exit_status(exit_status);
+            set_outcome_field("exit_status", exit_status);
+          });
     });
     command.add_option("DISK", disk_.disk_name)->required();
     line_.add_socket_options(command);

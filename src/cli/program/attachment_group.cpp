@@ -28,7 +28,6 @@ class AttachmentGroup final : public CommandGroup {
                                    return print_attachments(host, client_, line_.get_format());
                                  });
     add_token_argument(list);
-    line_.add_json_flag(list);
   }
 
  private:

@@ -54,32 +54,55 @@ int CommandLine::run_command(int argument_count, char** arguments) {
   try {
     application_.parse(escape_arguments(std::span(arguments_).subspan(argument_count > 0 ? 1 : 0)));
   } catch (const CLI::ParseError& error) {
-    return application_.exit(error) == 0 ? EXIT_SUCCESS : usage_exit_status;
+    return application_.exit(error) == 0 ? EXIT_SUCCESS : report_usage_error(error.what());
   }
+  const CLI::App* command = find_selected_command();
+  if (!actions_.contains(command)) {
+    print_to_standard_error(application_.help());
+    return report_usage_error("expected a subcommand");
+  }
+  const bool is_output_reserved = commands_with_reserved_output_.contains(command);
+  if (format_ == OutputFormat::json && !is_output_reserved) {
+    capture_text_output();
+  }
+  const Status status = actions_.at(command)();
+  if (!status) {
+    std::fflush(stdout);
+    print_note(status.error().message);
+  }
+  if (format_ == OutputFormat::json) {
+    print_json_outcome(status, is_output_reserved);
+  }
+  if (const Status output_status = flush_output(); status && !output_status) {
+    print_note(output_status.error().message);
+    return EXIT_FAILURE;
+  }
+  return status ? exit_status_ : EXIT_FAILURE;
+}
+
+const CLI::App* CommandLine::find_selected_command() const {
   const CLI::App* command = &application_;
   while (!command->get_subcommands().empty()) {
     command = command->get_subcommands().front();
   }
-  if (!actions_.contains(command)) {
-    print_to_standard_error(application_.help());
-    return usage_exit_status;
+  return command;
+}
+
+// The parser may have stopped before the flag --json.
+int CommandLine::report_usage_error(const std::string& message) const {
+  if (std::ranges::find(arguments_, "--json") < std::ranges::find(arguments_, "--")) {
+    print_json_outcome(make_error(ErrorCode::invalid_argument, "{}", message),
+                       commands_with_reserved_output_.contains(find_selected_command()));
   }
-  Status status = actions_.at(command)();
-  if (status ? prints_json_success_ : prints_json_error_) {
-    print_json_outcome(status);
-  }
-  if (Status output_status = flush_output(); status) {
-    status = std::move(output_status);
-  }
-  if (!status) {
-    print_note(status.error().message);
-  }
-  return status ? exit_status_ : EXIT_FAILURE;
+  return usage_exit_status;
 }
 
 CLI::App& CommandLine::add_command(CLI::App& parent, const std::string& name,
                                    const std::string& description, Function<Status()> action) {
   CLI::App* command = parent.add_subcommand(name, description);
+  command->add_flag_callback(
+      "--json", [this] { format_ = OutputFormat::json; },
+      "Print JSON, with a stable code for an error");
   actions_.emplace(command, std::move(action));
   return *command;
 }
@@ -115,20 +138,6 @@ Result<std::string> CommandLine::find_socket_path() const {
   }
   return load_cluster_config().and_then(
       [this](const ClusterConfig& cluster) { return find_host_socket(cluster, host_name_); });
-}
-
-void CommandLine::add_json_flag(CLI::App& command) {
-  command.add_flag_callback(
-      "--json", [this] { format_ = OutputFormat::json; }, "Print JSON");
-}
-
-void CommandLine::add_json_outcome_flag(CLI::App& command, bool is_change) {
-  const auto enable_json = [this, is_change] {
-    format_ = OutputFormat::json;
-    prints_json_error_ = true;
-    prints_json_success_ = is_change;
-  };
-  command.add_flag_callback("--json", enable_json, "Print JSON, with a stable code for an error");
 }
 
 void CommandLine::add_pair_option(CLI::App& command) {
@@ -168,7 +177,10 @@ Result<ClusterConfig> CommandLine::load_cluster_config() const {
     return make_error(ErrorCode::invalid_argument,
                       "this command needs --config FILE or the variable FENCEVOL_CONFIG");
   }
-  return load_config(config_path_, assignments_);
+  // ErrorCode::not_found for the file would tell a program that its disk does not exist.
+  return load_config(config_path_, assignments_).map_error([](Error error) {
+    return Error{ErrorCode::invalid_argument, std::move(error.message)};
+  });
 }
 
 void add_data_loss_flag(CLI::App& command, bool& accepts_data_loss) {

@@ -3,6 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include <set>
+
 #include "base/units.h"
 #include "cli/admin_client.h"
 #include "cli/output.h"
@@ -17,6 +19,7 @@ class CommandLine {
   int run_command(int argument_count, char** arguments);
 
   CLI::App& get_root() { return application_; }
+  // Every command has the flag --json.
   CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                         Function<Status()> action);
   // Adds a command that loads the configuration and runs a task against the cluster.
@@ -25,9 +28,8 @@ class CommandLine {
   void add_timeout_option(CLI::App& command, Duration default_timeout);
   // For a command that uses the NBD socket of one host.
   void add_socket_options(CLI::App& command);
-  void add_json_flag(CLI::App& command);
-  // With --json, the command prints its error as JSON. If `is_change`, it prints its success too.
-  void add_json_outcome_flag(CLI::App& command, bool is_change = true);
+  // For a command whose standard output carries data: --json prints to the standard error.
+  void reserve_output(const CLI::App& command) { commands_with_reserved_output_.insert(&command); }
   void add_set_option(CLI::App& command);
   void add_pair_option(CLI::App& command);
   void add_policy_flags(CLI::App& command);
@@ -48,6 +50,9 @@ class CommandLine {
   void set_exit_status(int exit_status) { exit_status_ = exit_status; }
 
  private:
+  const CLI::App* find_selected_command() const;
+  int report_usage_error(const std::string& message) const;
+
   CLI::App application_{"A replicated block volume that many hosts share and cache", "fencevol"};
   std::map<const CLI::App*, Function<Status()>> actions_;
   std::vector<std::string> arguments_;
@@ -59,8 +64,7 @@ class CommandLine {
   OutputFormat format_ = OutputFormat::text;
   std::optional<PairIndex> pair_;
   bool is_shared_ = false;
-  bool prints_json_error_ = false;
-  bool prints_json_success_ = false;
+  std::set<const CLI::App*> commands_with_reserved_output_;
   int exit_status_ = EXIT_SUCCESS;
 };
 

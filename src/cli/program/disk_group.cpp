@@ -1,5 +1,6 @@
 // The options of `disk ...`.
 #include "cli/commands/disk_commands.h"
+#include "cli/commands/disk_inventory.h"
 #include "cli/commands/image_commands.h"
 #include "cli/commands/move_commands.h"
 #include "cli/commands/snapshot_commands.h"
@@ -29,18 +30,23 @@ class DiskGroup final : public CommandGroup {
         disk, "create", "Create disks, or none if a name is invalid or taken",
         [this](AdminContext context) {
           context.pair = line_.get_pair();
-          return create_disks(context, names_, size_, line_.get_policy(), line_.get_timeout());
+          return (is_repetition_ ? create_missing_disks : create_disks)(
+              context, names_, size_, line_.get_policy(), line_.get_timeout());
         });
     create.add_option("NAME", names_, "The NBD export names")->required();
+    create.add_flag("--if-not-exists", is_repetition_,
+                    "Skip the disks that exist with this size and policy");
     add_size_option(create);
     line_.add_policy_flags(create);
     line_.add_pair_option(create);
 
     CLI::App& list =
         line_.add_admin_command(disk, "list", "List the disks", [this](AdminContext context) {
-          return print_disks(context, line_.get_format(), line_.get_timeout());
+          return (shows_usage_ ? print_disk_usage : print_disks)(context, line_.get_format(),
+                                                                 line_.get_timeout());
         });
-    line_.add_json_flag(list);
+    list.add_flag("--usage", shows_usage_,
+                  "Add the stored bytes, policy and hosts, which reads each map");
 
     CLI::App& resize = line_.add_admin_command(
         disk, "resize", "Change the size of a disk", [this](AdminContext context) {
@@ -52,9 +58,11 @@ class DiskGroup final : public CommandGroup {
 
     CLI::App& remove = line_.add_admin_command(
         disk, "delete", "Delete disks that no host has open", [this](AdminContext context) {
-          return delete_disks(context, names_, line_.get_timeout());
+          return (is_repetition_ ? delete_existing_disks : delete_disks)(context, names_,
+                                                                         line_.get_timeout());
         });
     remove.add_option("NAME", names_)->required();
+    remove.add_flag("--if-exists", is_repetition_, "Skip the disks that do not exist");
 
     CLI::App& info = line_.add_admin_command(
         disk, "info", "Show a disk's allocated size, its policy and the hosts that have it open",
@@ -62,7 +70,6 @@ class DiskGroup final : public CommandGroup {
           return print_disk_description(context, name_, line_.get_format(), line_.get_timeout());
         });
     info.add_option("NAME", name_)->required();
-    line_.add_json_flag(info);
 
     CLI::App& rename = line_.add_admin_command(
         disk, "rename", "Rename a disk that no host has open", [this](AdminContext context) {
@@ -105,9 +112,6 @@ class DiskGroup final : public CommandGroup {
     for (CLI::App* command : {&create, &list, &resize, &remove, &info, &rename, &set, &release}) {
       line_.add_timeout_option(*command, 2min);
     }
-    for (CLI::App* command : {&create, &resize, &remove, &rename, &set}) {
-      line_.add_json_outcome_flag(*command);
-    }
     add_move_command(disk);
     add_clone_command(disk);
     add_image_commands(disk);
@@ -123,7 +127,6 @@ class DiskGroup final : public CommandGroup {
     line_.add_pair_option(move);
     move.get_option("--pair")->description("The destination")->required();
     line_.add_timeout_option(move, 24h);
-    line_.add_json_outcome_flag(move);
   }
 
   void add_clone_command(CLI::App& disk) {
@@ -149,7 +152,6 @@ class DiskGroup final : public CommandGroup {
     clone.get_option("--pair")->description(
         "Default the snapshot's pair; another one implies --full");
     line_.add_timeout_option(clone, 2min);
-    line_.add_json_outcome_flag(clone);
   }
 
   void add_image_commands(CLI::App& disk) {
@@ -175,7 +177,6 @@ class DiskGroup final : public CommandGroup {
                                : "";
           });
       add_transfer_options(*command, image_options_.host_name, image_options_.is_quiet);
-      line_.add_json_outcome_flag(*command);
       line_.add_timeout_option(*command, 2min);
     }
     line_.add_policy_flags(importer);
@@ -219,6 +220,8 @@ class DiskGroup final : public CommandGroup {
   std::vector<std::string> names_;
   uint64_t size_ = 0;
   bool may_shrink_ = false;
+  bool is_repetition_ = false;
+  bool shows_usage_ = false;
   bool is_full_copy_ = false;
   CloneRequest clone_request_;
   DiskSettings settings_;

@@ -18,25 +18,23 @@ class InspectionGroup final : public CommandGroup {
 
  private:
   void add_inspection_commands() {
-    line_.add_json_flag(line_.add_admin_command(
+    line_.add_admin_command(
         line_.get_root(), "status", "Show the state of every node and shard",
-        [this](AdminContext context) { return print_status(context, line_.get_format()); }));
-    line_.add_json_flag(line_.add_admin_command(
+        [this](AdminContext context) { return print_status(context, line_.get_format()); });
+    line_.add_admin_command(
         line_.get_root(), "events", "Show recent fences, failovers and repairs",
-        [this](AdminContext context) { return print_events(context, line_.get_format()); }));
+        [this](AdminContext context) { return print_events(context, line_.get_format()); });
     CLI::App& locks = line_.add_admin_command(
         line_.get_root(), "locks", "Show lock holders, waiters and the hottest ranges",
         [this](AdminContext context) {
           return print_locks(context, report_options_, line_.get_format());
         });
-    line_.add_json_flag(locks);
     add_duration_option(locks, "--interval", report_options_.sample_time,
                         "How long to measure the rates; default 500ms");
     locks.add_option("--top", report_options_.range_count, "How many ranges to show; default 20")
         ->check(CLI::Range(size_t{0}, max_reported_range_count));
-    line_.add_json_flag(line_.add_admin_command(line_.get_root(), "statistics",
-                                                "Print the targets' counters as JSON",
-                                                print_target_statistics));
+    line_.add_admin_command(line_.get_root(), "statistics", "Print the targets' counters as JSON",
+                            print_target_statistics);
     CLI::App& check = line_.add_admin_command(
         line_.get_root(), "check",
         "Verify the maps, bitmaps and journals, and compare the replicas",
@@ -61,14 +59,12 @@ class InspectionGroup final : public CommandGroup {
         .add_flag("--allow-degraded", check_options_.allows_degraded,
                   "Give up unreadable blocks although a target may have intact copies")
         ->needs(repair);
-    line_.add_json_flag(check);
     line_.add_timeout_option(check, 1h);
     CLI::App& scrub = line_.add_admin_command(
         line_.get_root(), "scrub", "Verify every checksum and repair from the peer",
         [this](AdminContext context) {
           return scrub_targets(context, line_.get_format(), line_.get_timeout());
         });
-    line_.add_json_flag(scrub);
     line_.add_timeout_option(scrub, 24h);
   }
 
@@ -78,7 +74,6 @@ class InspectionGroup final : public CommandGroup {
         [this](AdminContext context) {
           return print_top(context, top_options_, line_.get_format());
         });
-    line_.add_json_flag(top);
     add_duration_option(top, "--interval", top_options_.interval,
                         "The time that one report covers; default 1s");
     top.add_option(

@@ -100,8 +100,9 @@ class NodeGroup final : public CommandGroup {
         .add_command(key, "generate", "Write a new key file, and print a new cluster_id",
                      [this] {
                        return generate_key_file(key_path_).map([] {
-                         fmt::print("cluster_id = \"{}\"\n",
-                                    format_cluster_id(generate_cluster_id()));
+                         const std::string id = format_cluster_id(generate_cluster_id());
+                         set_outcome_field("cluster_id", id);
+                         fmt::print("cluster_id = \"{}\"\n", id);
                        });
                      })
         .add_option("FILE", key_path_)
@@ -137,7 +138,6 @@ class NodeGroup final : public CommandGroup {
         "Enable the features of the release that every node runs; there is no way back",
         [this](AdminContext context) { return finalize_upgrade(context, line_.get_timeout()); });
     line_.add_timeout_option(finalize, 1min);
-    line_.add_json_outcome_flag(finalize);
 
     CLI::App& target = *line_.get_root().get_subcommand("target");
     CLI::App& drain = line_.add_admin_command(
@@ -175,8 +175,10 @@ class NodeGroup final : public CommandGroup {
   Task<Status> apply_configuration(AdminContext context) const {
     const Result<size_t> count =
         co_await apply_config_file(context, accepts_data_loss_, line_.get_timeout());
-    co_return count.map(
-        [](size_t change_count) { fmt::print("changes applied: {}\n", change_count); });
+    co_return count.map([](size_t change_count) {
+      set_outcome_field("change_count", change_count);
+      fmt::print("changes applied: {}\n", change_count);
+    });
   }
 
   Status run_configured_node(NodeRole role) const {

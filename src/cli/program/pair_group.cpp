@@ -27,7 +27,6 @@ class PairGroup final : public CommandGroup {
       command->add_option("PAIR", index_, "The pair's index")
           ->required()
           ->check(CLI::Range(0U, max_pair_count - 1));
-      line.add_json_outcome_flag(*command);
     }
   }
 

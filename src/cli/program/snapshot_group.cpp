@@ -26,7 +26,6 @@ class SnapshotGroup final : public CommandGroup {
                                 });
     list.add_option("DISK", names_, "Default every disk");
     list.add_flag("--no-usage", omits_usage_, "Do not measure the space, which reads each map");
-    line_.add_json_outcome_flag(list, /*is_change=*/false);
     line_.add_timeout_option(list, 10min);
 
     CLI::App& remove = line_.add_admin_command(
@@ -44,7 +43,6 @@ class SnapshotGroup final : public CommandGroup {
 
     for (CLI::App* command : {&create, &remove, &roll_back}) {
       command->add_option("SNAPSHOT", names_)->required()->type_name("DISK@SNAPSHOT");
-      line_.add_json_outcome_flag(*command);
       line_.add_timeout_option(*command, 10min);
     }
     add_stream_commands(snapshot);
@@ -57,6 +55,7 @@ class SnapshotGroup final : public CommandGroup {
         [this](AdminContext context) {
           return export_stream(context, stream_options_, line_.get_timeout());
         });
+    line_.reserve_output(exporter);
     exporter.add_option("SNAPSHOT", stream_options_.name)->required()->type_name("DISK@SNAPSHOT");
     exporter
         .add_option("--since", stream_options_.base_name,
@@ -73,7 +72,6 @@ class SnapshotGroup final : public CommandGroup {
     importer.add_option("DISK", stream_options_.name, "A full stream creates it")->required();
     line_.add_policy_flags(importer);
     line_.add_pair_option(importer);
-    line_.add_json_outcome_flag(importer);
 
     for (CLI::App* command : {&exporter, &importer}) {
       add_transfer_options(*command, stream_options_.host_name, stream_options_.is_quiet);

@@ -153,6 +153,13 @@ class DiskManagerImpl final : public DiskManager {
         std::move(done));
   }
 
+  void list_disk_usage(ListDiskUsageRequest request, Callback<Result<std::vector<DiskUsage>>> done,
+                       Cancellation cancellation) override {
+    start_request(describe_disk_usage(inspection_.store, inspection_.catalog, std::move(request),
+                                      std::move(cancellation)),
+                  std::move(done));
+  }
+
   void list_snapshots(ListSnapshotsRequest request,
                       Callback<Result<std::vector<SnapshotInfo>>> done,
                       Cancellation cancellation) override {

@@ -14,6 +14,7 @@
 #include "host/disk/access/client_summary.h"
 #include "host/disk/access/client_traits.h"
 #include "host/disk/access/read_set.h"
+#include "host/disk/catalog/disk_usage.h"
 #include "host/disk/catalog/snapshot_requests.h"
 #include "host/disk/disk_limits.h"
 #include "host/disk/disk_range.h"
@@ -305,6 +306,9 @@ class DiskManager {
   // Returns each `older_name` that DiskHandle::get_changed_ranges() accepts for the export `name`.
   virtual void list_dirty_bitmaps(std::string name,
                                   Callback<Result<std::vector<std::string>>> done) = 0;
+  virtual void list_disk_usage(ListDiskUsageRequest request,
+                               Callback<Result<std::vector<DiskUsage>>> done,
+                               Cancellation cancellation = {}) = 0;
   virtual void list_snapshots(ListSnapshotsRequest request,
                               Callback<Result<std::vector<SnapshotInfo>>> done,
                               Cancellation cancellation = {}) = 0;

@@ -97,6 +97,10 @@ class MemoryDiskManager final : public DiskManager {
                           Callback<Result<std::vector<std::string>>> done) override {
     done(std::vector<std::string>{});
   }
+  void list_disk_usage(ListDiskUsageRequest, Callback<Result<std::vector<DiskUsage>>>,
+                       Cancellation) override {
+    abort();
+  }
   void list_snapshots(ListSnapshotsRequest, Callback<Result<std::vector<SnapshotInfo>>>,
                       Cancellation) override {
     abort();

@@ -156,6 +156,8 @@ Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names,
     co_return add_error_context("the disks are deleted, but their space is not free yet",
                                 collection_status);
   }
+  // A crash could otherwise undo a deletion that this host reports as ErrorCode::not_found.
+  co_await store_.get_journal().commit(store_.get_journal().get_end_position());
   co_return names.size() == 1 ? results.front()
                               : add_error_context(fmt::format("{} of {} disks were not deleted",
                                                               results.size(), names.size()),

@@ -1,5 +1,8 @@
 #include "host/disk/catalog/layer_usage.h"
 
+#include <map>
+#include <set>
+
 #include "host/disk/catalog/disk_name.h"
 #include "host/disk/catalog/layer_graph.h"
 #include "runtime/loop/concurrency.h"
@@ -8,6 +11,7 @@ namespace fencevol {
 namespace {
 
 constexpr size_t snapshot_concurrency = 8;
+constexpr size_t disk_concurrency = 64;
 constexpr size_t mask_concurrency = 64;
 
 Task<Result<MapEntries>> read_map_entries(MetadataStore& store, BlockIndex block) {
@@ -136,7 +140,86 @@ Task<Status> add_allocated_bytes(MetadataStore& store, const std::vector<uint64_
   co_return {};
 }
 
+Task<Status> add_extent_bytes(MetadataStore& store, MapEntry entry, uint64_t& sum) {
+  const Result<BlockMask> blocks = co_await list_stored_blocks(store, entry);
+  co_return blocks.map(
+      [&sum](const BlockMask& mask) { sum += uint64_t{mask.count_blocks()} * block_size; });
+}
+
+Task<Status> add_layer_bytes(MetadataStore& store, const CatalogEntry& layer,
+                             const Cancellation& cancellation, uint64_t& sum) {
+  for (uint64_t offset = 0; offset < layer.get_layer_size(); offset += map_block_span) {
+    if (Status status = cancellation.check_caller(); !status) {
+      co_return status;
+    }
+    const Result<MapEntries> entries = co_await scan_map(store, layer.id, offset);
+    if (!entries) {
+      co_return forward_error(entries);
+    }
+    std::vector<MapEntry> mapped_entries;
+    std::ranges::copy_if(*entries, std::back_inserter(mapped_entries),
+                         [](MapEntry entry) { return get_mapping(entry) != 0; });
+    const Status status = co_await for_each_index(
+        mapped_entries.size(), snapshot_concurrency,
+        [&](uint64_t index) { return add_extent_bytes(store, mapped_entries[index], sum); });
+    if (!status) {
+      co_return status;
+    }
+  }
+  co_return {};
+}
+
+// Fails only if the caller has left: one damaged disk must not hide the others.
+Task<Status> fill_disk_usage(MetadataStore& store, Catalog& catalog,
+                             const std::vector<const CatalogEntry*>& layers,
+                             const Cancellation& cancellation, DiskUsage& usage) {
+  uint64_t stored_bytes = 0;
+  Status status;
+  for (size_t index = 0; status && index < layers.size(); ++index) {
+    status = co_await add_layer_bytes(store, *layers[index], cancellation, stored_bytes);
+  }
+  // Read last: it fails if the map blocks may have belonged to the slot's next disk.
+  const Result<DiskHeader> header = co_await store.run_with_transient_lock(
+      get_header_block(usage.id), catalog.read_header(usage.id));
+  if (header) {
+    usage.policy = header->writer.policy;
+    if (status && !layers.empty()) {
+      usage.stored_bytes = stored_bytes;
+    }
+  }
+  co_return cancellation.check_caller();
+}
+
 }  // namespace
+
+Task<Result<std::vector<DiskUsage>>> describe_disk_usage(MetadataStore& store, Catalog& catalog,
+                                                         ListDiskUsageRequest request,
+                                                         Cancellation cancellation) {
+  const Result<std::vector<CatalogEntry>> entries = co_await catalog.list_entries();
+  if (!entries) {
+    co_return forward_error(entries);
+  }
+  // A crash could otherwise undo a creation that this host has seen in its cache.
+  co_await store.get_journal().commit(store.get_journal().get_end_position());
+  const std::set<std::string_view> names(request.names.begin(), request.names.end());
+  std::map<uint64_t, std::vector<const CatalogEntry*>> layers_by_owner;
+  std::vector<DiskUsage> disks;
+  for (const CatalogEntry& entry : *entries) {
+    if (request.measures_stored_bytes) {
+      layers_by_owner[entry.get_owner_id()].push_back(&entry);
+    }
+    if (entry.is_disk() && entry.get_move_state() != MoveState::incoming &&
+        (names.empty() || names.contains(entry.name))) {
+      disks.push_back({.id = entry.id, .name = entry.name, .size = entry.size});
+    }
+  }
+  const Status status =
+      co_await for_each_index(disks.size(), disk_concurrency, [&](uint64_t index) {
+        return fill_disk_usage(store, catalog, layers_by_owner[disks[index].id], cancellation,
+                               disks[index]);
+      });
+  co_return status.map([&disks] { return std::move(disks); });
+}
 
 Task<Result<std::vector<SnapshotInfo>>> describe_snapshots(MetadataStore& store, Catalog& catalog,
                                                            ListSnapshotsRequest request,
