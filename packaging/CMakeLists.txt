@@ -13,6 +13,7 @@ add_custom_target(installed_files ALL DEPENDS ${manual_pages} libfencevol)
 
 install(TARGETS fencevol fencevol-bench)
 install(PROGRAMS ${PROJECT_SOURCE_DIR}/scripts/demo TYPE BIN RENAME fencevol-demo)
+install(PROGRAMS libvirt/fencevol-grow TYPE BIN)
 install(PROGRAMS fence_fencevol TYPE SBIN)
 install(PROGRAMS libvirt/libvirt-hook libvirt/resume-guests DESTINATION libexec/fencevol)
 foreach(page ${manual_pages})

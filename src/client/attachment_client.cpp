@@ -34,6 +34,11 @@ Status AttachmentClient::detach_disks(const std::string& client,
   return discard_tokens(send_request(DetachRequest{client, disk_names}));
 }
 
+Status AttachmentClient::disconnect_disk(const std::string& client,
+                                         const std::string& disk_name) const {
+  return discard_tokens(send_request(DisconnectRequest{client, disk_name}));
+}
+
 Result<std::vector<TokenStatus>> AttachmentClient::list_tokens(const std::string& client) const {
   return send_request(ListTokensRequest{client});
 }

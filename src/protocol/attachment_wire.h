@@ -44,8 +44,14 @@ struct ListTokensRequest {
   std::string client;  // If it is empty, all tokens are listed.
 };
 
-using AttachmentRequest =
-    std::variant<AttachRequest, HandoverRequest, DetachRequest, ListTokensRequest>;
+// Closes the connection of an attachment, which stays. Answered once the client can reconnect.
+struct DisconnectRequest {
+  std::string client;
+  std::string disk_name;
+};
+
+using AttachmentRequest = std::variant<AttachRequest, HandoverRequest, DetachRequest,
+                                       ListTokensRequest, DisconnectRequest>;
 
 // The values are part of the client registry's format.
 enum class AttachmentState : uint8_t { stale, owner, successor, read_only, shared };

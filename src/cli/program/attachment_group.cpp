@@ -1,4 +1,4 @@
-// The options of `attach`, `handover`, `detach` and `attachments`.
+// The options of `attach`, `handover`, `detach`, `disconnect` and `attachments`.
 #include "cli/commands/attachment_commands.h"
 #include "cli/program/command_line.h"
 
@@ -22,6 +22,12 @@ class AttachmentGroup final : public CommandGroup {
         [this](const AttachmentClient& host) { return host.detach_disks(client_, disk_names_); });
     add_token_argument(detach)->required();
     detach.add_option("DISK", disk_names_, "Default: all disks, and the token itself");
+
+    CLI::App& disconnect = add_command(
+        "disconnect", "Close an attachment's connection, so that its client reads the size again",
+        [this](const AttachmentClient& host) { return host.disconnect_disk(client_, disk_name_); });
+    add_token_argument(disconnect)->required();
+    disconnect.add_option("DISK", disk_name_)->required();
 
     CLI::App& list = add_command("attachments", "List a host's tokens and their disks",
                                  [this](const AttachmentClient& host) {
@@ -82,6 +88,7 @@ class AttachmentGroup final : public CommandGroup {
       [](const std::string& text) { return text.empty() ? "the value is empty" : ""; }, ""};
   AttachOptions options_;
   std::string client_;
+  std::string disk_name_;
   std::vector<std::string> disk_names_;
 };
 

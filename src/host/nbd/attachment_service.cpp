@@ -263,6 +263,17 @@ Task<AttachmentReply> AttachmentService::run_request(DetachRequest request,
   co_return co_await run_locked(*token, std::move(task), is_cancelled);
 }
 
+Task<AttachmentReply> AttachmentService::run_request(DisconnectRequest request,
+                                                     Predicate is_cancelled) {
+  const Result<ClientToken> token = find_token(request.client);
+  if (!token) {
+    co_return forward_error(token);
+  }
+  Task<Status> task =
+      run_until_cancelled(disconnect_disk({*token, std::move(request.disk_name)}), is_cancelled);
+  co_return co_await run_locked(*token, std::move(task), is_cancelled);
+}
+
 Task<AttachmentReply> AttachmentService::run_request(ListTokensRequest request,
                                                      Predicate is_cancelled) {
   // A new process has yet to read the registries of the pairs that it does not know.
@@ -445,6 +456,29 @@ Task<Status> AttachmentService::detach_disks(ClientToken token,
   }
   save_tokens();
   co_return status;
+}
+
+// The client's next connection waits for the end of the close.
+Task<Status> AttachmentService::disconnect_disk(AttachmentKey key) {
+  if (!has_attachment(key)) {
+    co_return make_error(ErrorCode::not_found, "token {} has not attached disk '{}'",
+                         format_client_token(key.token), make_printable(key.disk_name));
+  }
+  AttachmentRoute route{.key = key};
+  if (Status status = co_await wait_for_attachment(route); !status) {
+    co_return status;
+  }
+  const AttachmentStatus status = route.pair->get_attachments().get_status(key);
+  if (status.state == AttachmentState::stale) {
+    co_return make_error(ErrorCode::stale, "the attachment is stale: {}", status.stale_reason);
+  }
+  if (status.state == AttachmentState::shared) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "disk '{}' is shared, so a closed connection would make its client stale",
+                         key.disk_name);
+  }
+  disconnect_handler_(key);
+  co_return {};
 }
 
 Task<Status> AttachmentService::detach_disk(AttachmentKey key) {

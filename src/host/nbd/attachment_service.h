@@ -21,6 +21,10 @@ class AttachmentService {
   AttachmentService(const NodeContext& context, PairRouter& router)
       : context_(context), router_(router), changes_(context.loop) {}
 
+  // `handler` starts the close of each connection that has the attachment open.
+  void set_disconnect_handler(Function<void(const AttachmentKey&)> handler) {
+    disconnect_handler_ = std::move(handler);
+  }
   // Reads the file in the runtime directory. If it is lost, every earlier token is unknown.
   Status load_tokens();
   // Leaves undecided moves to the next process, and writes the file again in case it was deleted.
@@ -53,6 +57,7 @@ class AttachmentService {
   Task<AttachmentReply> run_request(HandoverRequest request, Predicate is_cancelled);
   Task<AttachmentReply> run_request(DetachRequest request, Predicate is_cancelled);
   Task<AttachmentReply> run_request(ListTokensRequest request, Predicate is_cancelled);
+  Task<AttachmentReply> run_request(DisconnectRequest request, Predicate is_cancelled);
   // Runs `task` once no other request uses the token, unless that one has ended it.
   Task<AttachmentReply> run_locked(ClientToken token, Task<Status> task, Predicate is_cancelled);
   Task<Status> wait_for_unlock(ClientToken token);
@@ -66,6 +71,7 @@ class AttachmentService {
   Task<Status> hand_over_disks(ClientToken token, Predicate is_cancelled);
   Task<Status> detach_disks(ClientToken token, std::vector<std::string> disk_names);
   Task<Status> detach_disk(AttachmentKey key);
+  Task<Status> disconnect_disk(AttachmentKey key);
   // These two require that the attachment exists. The second also waits for an epoch of its pair,
   // unless it is stale.
   Task<Result<AttachmentRoute>> route_attachment(AttachmentKey key);
@@ -82,6 +88,7 @@ class AttachmentService {
 
   const NodeContext context_;
   PairRouter& router_;
+  Function<void(const AttachmentKey&)> disconnect_handler_;
   std::map<ClientToken, SavedToken> tokens_;
   std::set<ClientToken> locked_tokens_;
   std::set<ClientToken> unconfirmed_tokens_;  // Their first attach is running; they are not saved.

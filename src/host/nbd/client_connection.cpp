@@ -139,6 +139,13 @@ void ClientConnection::shut_down() {
   }
 }
 
+void ClientConnection::close_if_attached(const AttachmentKey& key) {
+  if (transmission_ && session_->get_attachment() != nullptr &&
+      session_->get_attachment_key() == key) {
+    start_close();
+  }
+}
+
 void ClientConnection::add_lock_holder(LockHolders& holders) const {
   if (const DiskHandle* disk = session_->get_handle();
       disk != nullptr && transmission_ && transmission_->holds_locks()) {

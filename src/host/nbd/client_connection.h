@@ -75,6 +75,8 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void on_fence_end();
   // Closes the connection in such a way that the client can reconnect to the next host process.
   void shut_down();
+  // Closes the connection, after the started requests, if it has the attachment `key` open.
+  void close_if_attached(const AttachmentKey& key);
   // A crash takes the locks of `users`, so a client that runs under one of them must not resume.
   void record_lock_use(const LockHolders& users);
   // Adds the client to `holders` if the connection holds a lock.

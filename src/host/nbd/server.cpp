@@ -58,6 +58,11 @@ Server::Server(const NodeContext& context, const Limits& limits)
   state_.forget_former_holder = [this](const ProcessIdentity& process) {
     forget_former_holder(process);
   };
+  state_.attachments.set_disconnect_handler([this](const AttachmentKey& key) {
+    for (const auto& [id, connection] : connections_) {
+      connection->close_if_attached(key);
+    }
+  });
   state_.record_lock_user = [this](const ProcessIdentity& process) {
     const LockHolders users{process};
     for (const auto& [id, connection] : connections_) {

@@ -1,0 +1,127 @@
+"""fencevol-grow, with a guest that writes and verifies a counter, and halts at any error."""
+
+import json
+import os
+import shutil
+from xml.etree import ElementTree
+
+import pytest
+
+from boot_sectors import VERIFYING_BOOT_SECTOR
+from clients import open_disk
+from harness import KIB, MIB, run_command
+from test_libvirt_hook import (  # noqa: F401
+    NAME,
+    create_boot_disk,
+    daemons,
+    domain,
+    migrate_domain,
+    run_monitor_command,
+    start_domain,
+    wait_for_writes,
+)
+
+# flake8 takes a fixture's parameter for a redefinition of its import.
+# flake8: noqa: F811
+
+# It runs `fault` before the first call of the virsh command `step`.
+FAULTY_VIRSH = """#!/bin/sh
+if [ "$2" = {step} ] && mkdir "$0.{step}" 2>/dev/null; then {fault}; fi
+exec {virsh} "$@"
+"""
+VIRTIO_CONFIG_BAR = 4
+VIRTIO_CONFIG_OFFSET = 0x2000
+VIRTIO_BLOCK_PCI_CLASS = 0x100
+
+
+def run_qmp(daemon, command):
+    return json.loads(daemon.run_virsh("qemu-monitor-command", NAME, command))["return"]
+
+
+def read_guest_capacity(daemon):
+    """Reads the register of the virtio device that a guest's driver reads."""
+    devices = run_qmp(daemon, "query-pci")[0]["devices"]
+    for bridge in list(devices):
+        devices += bridge.get("pci_bridge", {}).get("devices", [])
+    [disk] = [entry for entry in devices if entry["class_info"]["class"] == VIRTIO_BLOCK_PCI_CLASS]
+    [address] = [entry["address"] for entry in disk["regions"] if entry["bar"] == VIRTIO_CONFIG_BAR]
+    output = run_monitor_command(daemon, f"xp/1wu {address + VIRTIO_CONFIG_OFFSET}")
+    return int(output.split()[-1]) * 512
+
+
+@pytest.fixture
+def run_growth(cluster, prefix, domain):
+    def run_growth_command(daemon, *arguments, path=os.environ["PATH"]):
+        """It runs where the domain's socket path leads to the daemon's host."""
+        script = 'mount --bind "$0" /run && exec "$@"'
+        command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
+        command += [daemon.directory / "run", "env", f"PATH={path}"]
+        command += [prefix / "bin/fencevol-grow", "--connect", daemon.uri]
+        return run_command(*command, "--config", cluster.config_path, *arguments, check=False)
+
+    # A failed request would reach the guest, instead of pausing it.
+    domain.find("devices/disk/driver").attrib.update(error_policy="report", rerror_policy="report")
+    create_boot_disk(cluster, boot_sector=VERIFYING_BOOT_SECTOR)
+    return run_growth_command
+
+
+@pytest.mark.parametrize("has_iothread", [False, True])
+def test_disk_grows_and_the_guest_migrates(cluster, daemons, domain, run_growth, has_iothread):
+    if has_iothread:
+        ElementTree.SubElement(domain, "iothreads").text = "1"
+        domain.find("devices/disk/driver").attrib.update(iothread="1")
+    first, second = daemons
+    start_domain(first, domain)
+    assert read_guest_capacity(first) == 16 * MIB
+    result = run_growth(first, NAME, "vda", "--size", "32M")
+    assert result.returncode == 0, result.stderr
+    assert read_guest_capacity(first) == 32 * MIB
+    wait_for_writes(first)
+
+    first.run_virsh("save", NAME, first.directory / "saved")
+    first.run_virsh("restore", first.directory / "saved")
+    wait_for_writes(first)
+    migrate_domain(first, second)
+    cluster.run_cli("disk", "resize", NAME, "--size", "48M")
+    assert run_growth(second, NAME, "vda").returncode == 0
+    assert read_guest_capacity(second) == 48 * MIB
+    device = "/machine/peripheral/virtio-disk0/virtio-backend"
+    run_monitor_command(second, f'qemu-io -d {device} "write -P 7 47M 4k"')
+    wait_for_writes(second)
+    second.run_virsh("destroy", NAME)
+    with open_disk(cluster.hosts[0], NAME) as handle:
+        assert handle.pread(4 * KIB, 47 * MIB) == b"\7" * 4 * KIB
+
+
+@pytest.mark.parametrize("fault", ["exit 1", "kill -TERM $PPID"], ids=["error", "signal"])
+def test_guest_survives_a_fault_during_its_pause(daemons, domain, run_growth, tmp_path, fault):
+    first, second = daemons
+    start_domain(first, domain)
+    for index, step in enumerate(["suspend", "qemu-monitor-command"]):
+        size = (17 + index) * MIB
+        script = tmp_path / "virsh"
+        script.write_text(FAULTY_VIRSH.format(virsh=shutil.which("virsh"), step=step, fault=fault))
+        script.chmod(0o755)
+        run_growth(first, NAME, "vda", "--size", size, path=f"{tmp_path}:{os.environ['PATH']}")
+        assert script.with_suffix(f".{step}").exists()
+        wait_for_writes(first)
+        result = run_growth(first, NAME, "vda", "--size", size)
+        assert result.returncode == 0, result.stderr
+        assert read_guest_capacity(first) == size
+        wait_for_writes(first)
+    migrate_domain(first, second)
+
+
+def test_bad_arguments_change_nothing(cluster, daemons, domain, run_growth):
+    daemon = daemons[0]
+    start_domain(daemon, domain)
+    for arguments, message in [
+        (["missing", "vda", "--size", "32M"], "missing"),
+        ([NAME, "vdb", "--size", "32M"], "has no disk 'vdb'"),
+        ([NAME, "vda", "--size", "8M"], "shrinking"),
+        ([NAME, "vda", "--size", "huge"], "huge"),
+    ]:
+        result = run_growth(daemon, *arguments)
+        assert result.returncode == 1 and message in result.stderr, result
+    assert json.loads(cluster.run_cli("disk", "info", NAME, "--json"))["size"] == 16 * MIB
+    wait_for_writes(daemon)
