@@ -10,6 +10,8 @@ are history; [docs/](../docs/) describes the present.
 - [fault-model](fault-model.md): Histories that no design can tell apart
 - [monitor-generations](monitor-generations.md): Keeping a replaced monitor's or target's machine from acting again
 - [operations](operations.md): Changing a running cluster: `min_copies`, drains, addresses, store growth
+- [automation](automation.md): JSON output, safe retries and the usage listing
+- [live-growth](live-growth.md): Growing the disk of a running domain
 - [overrides](overrides.md): What `force` may discard: extent stamps, staged metadata, and whom to fence
 - [pairs](pairs.md): Monitors and commands for several pairs, holds across pairs, and wire versions
 - [rolling-upgrades](rolling-upgrades.md): Who decides that every node is new enough, and a cheap second build
