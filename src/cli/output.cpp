@@ -43,6 +43,12 @@ void write_to_descriptor(std::string_view text) {
   }
 }
 
+void write_report(std::string_view text) {
+  std::fflush(stdout);
+  get_json_output().has_report = true;
+  write_to_descriptor(text);
+}
+
 ssize_t write_output(void* /*cookie*/, const char* data, size_t size) {
   if (std::optional<std::string>& text = get_json_output().captured_text) {
     text->append(data, size);
@@ -106,9 +112,11 @@ void print_json_table(const Json& entries, const std::vector<Column>& columns) {
 }
 
 void print_json(const Json& value) {
-  std::fflush(stdout);
-  get_json_output().has_report = true;
-  write_to_descriptor(format_json(value, 2));
+  write_report(format_json(value, 2));
+}
+
+void print_json_line(const Json& value) {
+  write_report(format_json(value, -1));
 }
 
 void capture_text_output() {

@@ -28,6 +28,8 @@ void print_json_table(const Json& entries, const std::vector<Column>& columns);
 
 // Prints a command's report, which then is all of the standard output.
 void print_json(const Json& value);
+// The same in one line, for a command that prints several reports.
+void print_json_line(const Json& value);
 
 // From this call on, the lines that are written to `stdout` become the outcome's "messages".
 void capture_text_output();

@@ -183,7 +183,7 @@ Status print_report(const Report& report, const TopOptions& options, OutputForma
   if (format == OutputFormat::json) {
     const Json value{{"hosts", convert_to_json(report.hosts)},
                      {"disks", convert_to_json(report.disks)}};
-    fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
+    print_json_line(value);
   } else {
     if (options.report_count != 1 && ::isatty(STDOUT_FILENO) != 0) {
       fmt::print("\x1b[H\x1b[2J");
