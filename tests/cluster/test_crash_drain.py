@@ -3,6 +3,7 @@
 import os
 import random
 import shutil
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +14,7 @@ from attachments import (
     attach_disks, get_states, open_refused_export, remove_crash_log, run_on_host, run_refused
 )
 from clients import QemuClient, connect_handle, open_disk, run_qemu_io
-from harness import KIB, MIB, wait_until
+from harness import FENCEVOL, KIB, MIB, wait_until
 from library import Disk
 
 DATA = b"\1" * 4096
@@ -279,3 +280,51 @@ def test_log_returns_its_memory(cluster):
     wait_until(lambda: len(list(directory.glob("crash-log.*"))) == 2, "one chunk remains")
     host.stop_process()
     assert not list(directory.glob("crash-log.*"))
+
+
+def test_attachment_survives_a_second_crash_just_after_the_join(unstarted_cluster):
+    """The paused targets keep the second process from reading its client summary."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["idle_fence_timeout=2s"])
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    export, handle = attach_and_write(host, disk)
+    handle.flush()
+    host.restart_process()  # Afterwards the log is empty, so its drain needs no target.
+    assert read_block(host, export) == DATA
+    host.kill_process()
+    cluster.wait_for_state(host, "fenced")
+    head_path = cluster.get_runtime_directory(host) / "crash-log.head"
+    for target in cluster.targets:
+        target.pause_process()
+    command = [FENCEVOL, "--config", cluster.config_path, "host", host.name]
+    with head_path.open("rb") as head, subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: os.fstat(head.fileno()).st_nlink == 0, "the crash log is replaced")
+        finally:
+            process.kill()
+    for target in cluster.targets:
+        target.resume_process()
+    host.start_process()
+    assert read_block(host, export) == DATA
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_disk_of_a_crashed_host_moves_only_after_host_fence(unstarted_cluster, is_revoked):
+    cluster = unstarted_cluster
+    cluster.start_cluster(pair_count=2)
+    host = cluster.hosts[0]
+    cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
+    export, handle = attach_and_write(host, "vm")
+    handle.flush()
+    host.restart_process()  # Afterwards the log is empty, so it can be drained after the fence.
+    assert read_block(host, export) == DATA
+    host.kill_process()
+    message = cluster.run_failing_cli("disk", "move", "vm", "--pair", 1)
+    assert f"waits for the restart of {host.name}" in message
+    if is_revoked:
+        cluster.run_cli("host", "fence", host.name)
+        cluster.run_cli("disk", "move", "vm", "--pair", 1)
+        assert read_block(cluster.hosts[1], "vm") == DATA
+    else:
+        host.start_process()
+        assert read_block(host, export) == DATA

@@ -113,11 +113,17 @@ void ClientRegistry::suspend_crashed_attachments() {
 
 // I6, P7: only the drain shows that no acknowledged write is lost.
 void ClientRegistry::finish_crash_recovery(std::optional<HostEpoch> drained_epoch) {
+  const bool is_drain_needed = !undecided_attachments_.empty();
   for (const AttachmentKey& key : std::exchange(undecided_attachments_, {})) {
     const auto record = attachments_.find(key);
     if (record != attachments_.end() && record->second.position.epoch != drained_epoch) {
       record->second.mark_stale("its host has crashed, and may have lost writes");
     }
+  }
+  // The next epoch replaces the crash log before save_file() has an effect. The revision stays, so
+  // the evidence judges this file like the one that it replaces.
+  if (is_drain_needed && drained_epoch) {
+    write_file();
   }
 }
 
@@ -167,6 +173,10 @@ void ClientRegistry::save_file() {
     return;
   }
   ++revision_.sequence;
+  write_file();
+}
+
+void ClientRegistry::write_file() {
   RegistrySnapshot snapshot{context_.cluster.cluster_id, context_.node.name, revision_,
                             untrusted_processes_};
   snapshot.attachments = attachments_;

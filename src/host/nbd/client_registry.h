@@ -185,6 +185,7 @@ class ClientRegistry {
   bool may_reconnect_by_name(const ProcessIdentity& client, uint32_t name_checksum) const;
   void load_snapshot(RegistrySnapshot snapshot);
   void suspend_crashed_attachments();
+  void write_file();
   // Returns the processes of which the registry may lack a record.
   ProcessSet find_unrecorded_clients(const ClientEvidence& evidence) const;
   size_t mark_clients_stale(ClientState state);

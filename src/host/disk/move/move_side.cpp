@@ -22,6 +22,19 @@ bool is_zero_block(ByteView data, size_t offset) {
          0;
 }
 
+tl::unexpected<Error> make_waiting_client_error(const std::string& disk_name,
+                                                const std::string& host_name) {
+  return make_error(ErrorCode::busy,
+                    "a client of disk '{0}' waits for the restart of {1}; start {1}, or run "
+                    "`fencevol host fence {1}` if it is gone permanently",
+                    disk_name, host_name);
+}
+
+bool may_resume_after_fence(const HostEntry& host) {
+  return (host.state == HostState::fencing || host.state == HostState::fenced) &&
+         !host.is_removed && host.revoked_epoch < host.get_last_started_epoch();
+}
+
 }  // namespace
 
 Task<Status> MoveSide::open_source(std::string name, MoveRecord record) {
@@ -55,15 +68,16 @@ Task<Status> MoveSide::open_source(std::string name, MoveRecord record) {
   // As in DiskMaintenance::exclude_clients(), the reservations are read under the exclusion.
   const auto hosts = co_await context_.summaries.list_reserving_hosts(entry_.id);
   if (!hosts || !hosts->empty()) {
-    co_return hosts ? make_error(ErrorCode::busy,
-                                 "a client of disk '{0}' waits for the restart of {1}; start {1}, "
-                                 "or run `fencevol host fence {1}` if it is gone permanently",
-                                 name, hosts->front().name)
-                    : forward_error(hosts);
+    co_return hosts ? make_waiting_client_error(name, hosts->front().name) : forward_error(hosts);
   }
   const Result<DiskHeader> header = co_await catalog_.read_header(entry_.id);
   if (!header) {
     co_return forward_error(header);
+  }
+  // An owner resumes after a fence only in this pair.
+  if (const HostEntry* host = volume_.get_view().find_host(header->attachments.owner.host);
+      header->attachments.is_attached && host != nullptr && may_resume_after_fence(*host)) {
+    co_return make_waiting_client_error(name, host->name);
   }
   policy_ = header->writer.policy;
   const Status plain_status = co_await context_.claims.check_plain_hosts(header->plain_hosts);
