@@ -1,5 +1,8 @@
 #include "cli/commands/disk_inventory.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <map>
 #include <set>
 
