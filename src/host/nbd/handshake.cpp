@@ -268,7 +268,8 @@ Task<> Handshake::route_option() {
 }
 
 void Handshake::fail_disk_option(const Error& error) {
-  if (!option_->token && router_.may_have_moved(error)) {
+  // The former pair of a moved attachment reports it as interrupted or unknown.
+  if (option_->token ? router_.list_pairs().size() > 1 : router_.may_have_moved(error)) {
     option_->failure.emplace(std::exchange(option_->pair, nullptr)->get_index(), error);
   } else {
     send_export_error(error);
