@@ -404,3 +404,56 @@ alteration is a violation. An error of the script ended part of the fault inject
 Not checked: `attach --after`, `--read-only`, `--from plain`, a handover by `detach`, attachments of shared disks,
 lock tokens, and upgraded stores. With 2 pairs also `--from`, replaced stores, `force`, and adding a pair.
 No load has a writer that stays idle for 30 s.
+
+## The check of resumption, snapshots, moves and spares
+
+This check is model-labelled, and its author wrote none of the product apart from the four fixes below. It used two
+pipelined recorders outside the repository, on 4 cores of a machine whose load average was about 100, with the stores in memory.
+
+- **VMs.** Four VMs have two attached disks each, dense or sparse, and up to 64 requests in flight on each. They reconnect and repeat
+  requests as QEMU does. The clusters have 1 to 3 pairs, up to 2 spares, and random cache sizes and `min_copies`; two of five have full stores.
+- **Plain clients.** Shared, hot, sparse and single-writer disks, with atomic operations and locks, while snapshots are created and merged below them.
+
+The faults are kills, repeated kills, kills during a clean stop or a change of the token file, pauses, power losses, cuts, packet loss, resets, slow links and
+disks, failed writes, `host fence`, drains, lost runtime directories, old and empty disks of targets and monitors, and targets that stay dead until a spare replaces them.
+Each run ends with `check`, `scrub` and a scan of all data, which each replica serves alone unless `min_copies` is 2.
+
+| Promise | The VMs' checker rejects |
+|---|---|
+| An attachment that continues after a crash, fence, restart or move has lost nothing | Any read but of the newest acknowledged or a concurrent write |
+| A handover, and a `detach` followed by `attach --after`, save every write | The same, on the next host |
+| P1, P5: a takeover after a fault loses only unsaved writes, and none without a fault | A value from before the last flush or `FUA`; a value that changes later |
+| P3, P7: a stale attachment stays stale | A success after an error, or of the old token, which keeps trying for up to 5 s |
+| A second start is refused, and no attachment fails without a cause | Either, without a fault of the owner's host |
+| A snapshot of two disks is of one instant | A missing completed write, a later write, or a write without one that had completed before it |
+| A snapshot never changes, and a stream reproduces it | Two scans that differ |
+| A rollback or a clone has the snapshot's content | Any other read of the restarted VM |
+| A dirty bitmap lists every change | A clean block that differs |
+| P8 | A cell that is torn, or of another disk or offset |
+
+| Recorder, on commits from a1a59ffe to d2ddd903 | Runs of 35 to 45 s | Requests | Faults | Lost writes or wrong answers |
+|---|--:|--:|--:|---|
+| VMs: 3,198 resumptions, at least 3,482 moves, 671 migrations, 372 restores, 2,358 snapshots, 191 rollbacks, 155 clones, 379 streams, 27 replaced targets | 91 | 8,060,413 | 3,851 | None |
+| Plain clients | 29 | 2,152,904 | 1,300 | None |
+
+**The checker can fail.** A host that does not record blocks in its crash log, and one that resumes after a fence with dirty data, each gave wrong
+reads in their first run, of 12 and 25 s. Of 33 randomly altered records it rejected 30, and some of each of 7 kinds. Not every alteration is a violation.
+
+### What it found
+
+None of these lost data. The checker permits a stale attachment after any fault of its host, so it missed the first two. They appeared once
+two further runs had only host crashes with prompt restarts, and counted every stale attachment: 14 in 72 faults, and after the fixes none in 82.
+
+| Bug | Cause and fix | Test |
+|---|---|---|
+| A second crash just after the join made every attachment stale | The new epoch replaced the drained crash log before the registry was saved. The drain's result is now saved before the join, under the old revision | `test_attachment_survives_a_second_crash_just_after_the_join` |
+| Repeating `disk move` after a host's crash, as the manual says, made the VM stale | Another host moved the disk as a closed one. A move now refuses a disk whose owner's host is fenced, until that host returns or `host fence` revokes its clients. A move that starts and commits between the host's join and the resumption is still possible | `test_disk_of_a_crashed_host_moves_only_after_host_fence` |
+| A VM that reconnected during a move's commit was refused once | The handshake did not route a token again. The simulator found it too | `InterruptedCommits.AttachmentResumesInThePairOfItsDisk` |
+| A clean stop ended with an error after 60 s | A `detach` waited for an epoch, which a stopping host never starts | `test_stop_ends_a_detach_that_waits_for_an_epoch` |
+
+**Errors of the recorder**, which caused the other findings: in five runs it expected a VM's old token to be stale after the VM had changed to clones, and in three its last scan
+could not start. The plain clients' checker also had to permit `ENOSPC` for a trim of a disk with snapshots, as the manual does.
+
+Not checked: the rates of disk limits and of the fair scheduler, whose code did run; any time bound; attachments of shared disks, `--read-only`, `--from plain`, aliases and
+proxies; `pair remove` and added pairs; `force`, damaged blocks and a full runtime directory; upgrades; real disks. Plain clients had one run with moves, in which one move completed.
+The VMs never write one block from two requests at once, and zeros are not unique.
