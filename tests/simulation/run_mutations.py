@@ -129,7 +129,7 @@ MUTATIONS = (
         "P8-growth-exposes-old-data",
         "src/host/disk/catalog/layer_collector.cpp",
         "if (begin >= end) {",
-        "begin = round_up(begin, block_size); if (begin >= end) {",
+        "begin += -begin % block_size; if (begin >= end) {",
         ("P8",),
     ),
     Mutation(
