@@ -305,5 +305,41 @@ TEST(SnapshotCrashTest, EachNameKeepsItsContentAndNoExtentLeaks) {
   }
 }
 
+// The merge empties the head's extent before it replaces it, so after its crash the head lacks
+// blocks that it had when a modification began.
+TEST(MergeCrash, PartialModificationsKeepTheRestOfTheirBlocks) {
+  constexpr uint64_t offset = block_size - 8;
+  bool has_emptied_head = false;
+  // Each round starts the modification later, until it follows the merge's crash.
+  for (uint64_t round = 0; !has_emptied_head; ++round) {
+    SnapshotCluster cluster({.volume_size = gibibyte, .data_shard_count = 1});
+    ASSERT_TRUE(cluster.create_disks(0, {"a"}, extent_size));
+    cluster.write_values(0, "a", {0, block_size}, 1);
+    ASSERT_TRUE(cluster.create_snapshots(0, {"a@old"}));
+    DiskHandle& handle = cluster.open_disk(0, "a");
+    ASSERT_TRUE(cluster.write_bytes(handle, 2 * uint64_t{block_size}, Bytes(block_size, 2)));
+    cluster.flush_disk(handle);
+    const bool is_zeroing = round % 2 == 1;
+    const Bytes data(16, is_zeroing ? 0 : 3);
+    Bytes expected(2 * size_t{block_size}, 1);
+    std::ranges::copy(data, &expected[offset]);
+
+    uint64_t max_block_count = 0;
+    const auto is_head_emptied = [&] {
+      max_block_count = std::max(max_block_count, cluster.count_data_blocks());
+      return cluster.count_data_blocks() < max_block_count;
+    };
+    cluster.get_manager(1).delete_snapshots({{"a@old"}}, [](const Status&) {}, {});
+    has_emptied_head = cluster.simulator.run_until(is_head_emptied, round * 200us);
+    std::optional<Status> status;
+    const auto done = [&](Status result) { status = std::move(result); };
+    is_zeroing ? handle.zero(offset, data.size(), true, done) : handle.write(offset, data, done);
+    ASSERT_TRUE(cluster.simulator.run_until(is_head_emptied));
+    cluster.fence_host(1);
+    ASSERT_TRUE(cluster.simulator.run_until([&] { return status.has_value(); }) && *status);
+    EXPECT_TRUE(cluster.read_bytes(handle, 0, expected.size()) == expected) << "round " << round;
+  }
+}
+
 }  // namespace
 }  // namespace fencevol

@@ -42,6 +42,8 @@ class LayerLookup {
 
   // A prefix of the chain. Blocks that none of them provides are zeros, unless they are unknown.
   std::span<const Layer> get_layers() const { return {layers_.data(), layers_.size()}; }
+  // Requires at least one layer.
+  BlockPin take_head_pin() { return std::move(layers_.front().pin); }
   // Those whose lookup has reached lost data or a map block that cannot be read (P1).
   BlockMask get_unknown_blocks() const { return unknown_blocks_; }
   // Fails if a block is unknown.

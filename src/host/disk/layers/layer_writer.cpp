@@ -14,78 +14,135 @@ ByteView get_zeros(size_t length) {
   return ByteView(zeros).first(length);
 }
 
+// Returns their begin and end. The rest of the range is at most one partial block on each side.
+std::pair<uint64_t, uint64_t> find_whole_blocks(uint64_t offset, uint64_t length) {
+  const uint64_t end = offset + length;
+  const uint64_t begin = std::min(end, divide_round_up(offset, block_size) * block_size);
+  return {begin, std::max(begin, end / block_size * block_size)};
+}
+
 }  // namespace
 
 Task<Status> LayerWriter::write(const DiskInfo& info, uint64_t offset, ByteView data) {
-  if (Status status = co_await copy_up_edges(info, offset, data.size(), data); !status) {
-    co_return status;
+  const auto [blocks_begin, blocks_end] = find_whole_blocks(offset, data.size());
+  Status status = co_await modify_edges(info, offset, data.size(), {.data = data});
+  if (status && blocks_begin != blocks_end) {
+    status = co_await io_.write(head_, blocks_begin,
+                                data.subspan(blocks_begin - offset, blocks_end - blocks_begin));
   }
-  co_return co_await io_.write(head_, info, offset, data);
+  co_return status;
 }
 
 Task<Result<uint64_t>> LayerWriter::execute_atomic(uint64_t offset, AtomicOperation operation) {
-  if (const Status status = co_await copy_up_block(offset); !status) {
-    co_return forward_error(status);
+  const Result<PinnedExtent> head = co_await copy_up_block(offset, /*needs_extent=*/true);
+  if (!head) {
+    co_return forward_error(head);
   }
-  co_return co_await io_.execute_atomic(head_, offset, std::move(operation));
+  if (head->has_lost_blocks) {
+    co_return co_await io_.execute_atomic(head_, offset, std::move(operation));
+  }
+  co_await store_.get_journal().commit(head_.mapping_position);
+  co_return co_await await_callback<Result<uint64_t>>([&](auto done) {
+    store_.get_volume().execute_atomic(*head->address, offset % extent_size, std::move(operation),
+                                       std::move(done));
+  });
 }
 
-Task<Status> LayerWriter::copy_up_edges(const DiskInfo& info, uint64_t offset, uint64_t length,
-                                        ByteView data) {
+Task<Status> LayerWriter::modify_edges(const DiskInfo& info, uint64_t offset, uint64_t length,
+                                       Content content) {
   const uint64_t end = offset + length;
-  const uint64_t last_block_offset = end - end % block_size;
+  const auto [blocks_begin, blocks_end] = find_whole_blocks(offset, length);
+  const auto modify_edge = [&](uint64_t edge_begin, uint64_t edge_end) {
+    Content edge = content;
+    if (!content.data.empty()) {
+      edge.data = content.data.subspan(edge_begin - offset, edge_end - edge_begin);
+    }
+    return modify_partial_block(edge_begin, edge_end - edge_begin, edge);
+  };
   std::vector<Task<Status>> tasks;
-  if (offset % block_size != 0) {
-    tasks.push_back(copy_up_block(offset));
+  if (offset != blocks_begin) {
+    tasks.push_back(modify_edge(offset, blocks_begin));
   }
   Bytes last_block;
   if (DiskIo::covers_partial_last_block(info, offset, length)) {
-    const ByteView tail = data.last(std::min<uint64_t>(data.size(), end - last_block_offset));
+    const ByteView tail = content.data.last(std::min(content.data.size(), end - blocks_end));
     last_block.assign(tail.begin(), tail.end());
     last_block.resize(block_size);
-    tasks.push_back(io_.modify_last_block(info, copy_up_block(last_block_offset),
-                                          io_.write(head_, last_block_offset, last_block)));
-  } else if (end != last_block_offset && last_block_offset >= offset) {
-    tasks.push_back(copy_up_block(last_block_offset));
+    tasks.push_back(io_.modify_last_block(info, modify_edge(blocks_end, end),
+                                          io_.write(head_, blocks_end, last_block)));
+  } else if (blocks_end != end) {
+    tasks.push_back(modify_edge(blocks_end, end));
   }
   co_return co_await run_concurrently(std::move(tasks));
 }
 
+Task<Status> LayerWriter::modify_partial_block(uint64_t offset, uint32_t length, Content content) {
+  const Result<PinnedExtent> head = co_await copy_up_block(offset, !content.deallocates);
+  if (!head) {
+    co_return forward_error(head);
+  }
+  const bool is_zeroing = content.data.empty();
+  const uint32_t begin = offset % extent_size;
+  if (head->has_lost_blocks) {
+    Task<Status> task = is_zeroing ? io_.zero_part(head_, offset, length, !content.deallocates)
+                                   : io_.write_part(head_, offset, content.data);
+    co_return co_await task;
+  }
+  Task<Status> task =
+      is_zeroing ? io_.zero_bytes(head_, head->address, begin, begin + length, !content.deallocates)
+                 : io_.write_bytes(head_, *head->address, begin, content.data);
+  co_return co_await task;
+}
+
 // P6: another client may write the block after the lookup, so the copy must not replace it. The
 // head's pin keeps a trim from hiding the inherited block before the copy arrives.
-Task<Status> LayerWriter::copy_up_block(uint64_t offset) {
+Task<Result<PinnedExtent>> LayerWriter::copy_up_block(uint64_t offset, bool needs_extent) {
   const ByteRange range{static_cast<uint32_t>(offset % extent_size / block_size * block_size),
                         block_size};
   for (Status status;; status = co_await map_head_extent(offset / extent_size)) {
     if (!status) {
-      co_return status;
+      co_return forward_error(status);
     }
     LayerLookup lookup(store_);
     co_await lookup.find_blocks(layer_ids_, offset / extent_size, range.get_blocks(),
                                 LayerLookup::Precision::exact);
+    if (status = lookup.get_status(); !status) {
+      co_return forward_error(status);
+    }
     const std::span<const LayerLookup::Layer> layers = lookup.get_layers();
+    const std::optional<ExtentAddress> address = layers.front().address;
+    if (is_entry_lost(get_map_entry(layers.front().pin.get_bytes(), offset / extent_size))) {
+      co_return PinnedExtent{BlockPin{}, address, /*has_lost_blocks=*/true};
+    }
     const auto provider =
         std::ranges::find(layers, range.get_blocks(), &LayerLookup::Layer::blocks);
-    if (provider == layers.end() || provider == layers.begin()) {
-      co_return lookup.get_status();
-    }
-    if (!layers.front().address) {
+    const bool is_inherited = provider != layers.end() && provider != layers.begin();
+    if (!address && (is_inherited || needs_extent)) {
       continue;
     }
-    Volume& volume = store_.get_volume();
-    WriteIfAbsent copy{Bytes(block_size)};
-    status = co_await await_callback<Status>([&](auto done) {
-      volume.read(*provider->address, range.offset, copy.data, std::move(done));
-    });
-    if (!status) {
-      co_return status;
+    if (is_inherited) {
+      if (status = co_await copy_block(*provider->address, *address, range); !status) {
+        co_return forward_error(status);
+      }
     }
-    increment_counter<"layers.block_copied_up">();
-    const Result<Bytes> result = co_await await_callback<Result<Bytes>>([&](auto done) {
-      volume.execute_direct(*layers.front().address, range, std::move(copy), std::move(done));
-    });
-    co_return result.map([](const Bytes&) {});
+    co_return PinnedExtent{lookup.take_head_pin(), address};
   }
+}
+
+Task<Status> LayerWriter::copy_block(ExtentAddress source, ExtentAddress destination,
+                                     ByteRange range) {
+  Volume& volume = store_.get_volume();
+  WriteIfAbsent copy{Bytes(block_size)};
+  const Status status = co_await await_callback<Status>(
+      [&](auto done) { volume.read(source, range.offset, copy.data, std::move(done)); });
+  if (!status) {
+    co_return status;
+  }
+  increment_counter<"layers.block_copied_up">();
+  const Result<Bytes> result = co_await await_callback<Result<Bytes>>([&](auto done) {
+    volume.execute_direct(destination, range, std::move(copy), std::move(done));
+  });
+  co_return result.map([](const Bytes&) {});
 }
 
 Task<Status> LayerWriter::map_head_extent(uint64_t disk_extent) {
@@ -93,25 +150,16 @@ Task<Status> LayerWriter::map_head_extent(uint64_t disk_extent) {
   co_return extent.map([](const PinnedExtent&) {});
 }
 
-// The whole blocks come first: on a full store they release the space that the rest needs. After
-// the copies, an edge that the head lacks is zeros in every layer.
+// The whole blocks come first: on a full store they release the space that the rest needs.
 Task<Status> LayerWriter::zero(const DiskInfo& info, uint64_t offset, uint64_t length,
                                bool deallocate, const Cancellation& cancellation) {
-  const uint64_t end = offset + length;
-  const uint64_t blocks_begin = std::min(end, divide_round_up(offset, block_size) * block_size);
-  const uint64_t blocks_end = std::max(blocks_begin, end / block_size * block_size);
-  Status status = co_await zero_blocks(blocks_begin, blocks_end, deallocate, cancellation);
-  if (status) {
-    status = co_await copy_up_edges(info, offset, length, {});
+  const auto [blocks_begin, blocks_end] = find_whole_blocks(offset, length);
+  const Status status = co_await zero_blocks(blocks_begin, blocks_end, deallocate, cancellation);
+  if (!status) {
+    co_return status;
   }
-  if (status && offset != blocks_begin) {
-    status =
-        co_await io_.zero(head_, info, offset, blocks_begin - offset, deallocate, cancellation);
-  }
-  if (status && blocks_end != end) {
-    status = co_await io_.zero(head_, info, blocks_end, end - blocks_end, deallocate, cancellation);
-  }
-  co_return status;
+  co_return co_await run_unless_cancelled(
+      modify_edges(info, offset, length, {.deallocates = deallocate}), cancellation);
 }
 
 Task<Status> LayerWriter::zero_blocks(uint64_t begin, uint64_t end, bool deallocate,

@@ -22,10 +22,20 @@ class LayerWriter {
   Task<Result<uint64_t>> execute_atomic(uint64_t offset, AtomicOperation operation);
 
  private:
-  // Makes the head own the block at `offset`, unless no layer has it.
-  Task<Status> copy_up_block(uint64_t offset);
-  // Copies the blocks that a modification of the range covers in part. `data` is empty for zeros.
-  Task<Status> copy_up_edges(const DiskInfo& info, uint64_t offset, uint64_t length, ByteView data);
+  struct Content {
+    ByteView data;             // Empty for zeros.
+    bool deallocates = false;  // The zeros need no space.
+  };
+
+  // Modifies the blocks that the range covers in part.
+  Task<Status> modify_edges(const DiskInfo& info, uint64_t offset, uint64_t length,
+                            Content content);
+  Task<Status> modify_partial_block(uint64_t offset, uint32_t length, Content content);
+  // Makes the head own the block at `offset`, unless no layer has it. P1: that holds only while the
+  // result is pinned, because an interrupted merge leaves the head's blocks in its parent. An entry
+  // with lost blocks is not merged, and is returned without a pin.
+  Task<Result<PinnedExtent>> copy_up_block(uint64_t offset, bool needs_extent);
+  Task<Status> copy_block(ExtentAddress source, ExtentAddress destination, ByteRange range);
   Task<Status> map_head_extent(uint64_t disk_extent);
 
   // Takes a range of whole blocks.
