@@ -73,7 +73,7 @@ are history; [docs/](../docs/) describes the present.
 ## Speed
 
 - [baseline](baseline.md): The version that later ones are measured against
-- [main-job](main-job.md): The full job on the first release, and after the safety changes
+- [main-job](main-job.md): Alternating runs of the full job, from the first release on
 - [roofline](roofline.md): Where the fleet job's time goes, and what each change gained
 - [slow-disk](slow-disk.md): The tail of a long run, and compaction while the disk is slow
 - [failover-stalls](failover-stalls.md): The stalls at the failure of a target or a host

@@ -1,4 +1,6 @@
-# The main job before the store's redesign
+# Runs of the main job
+
+## Before the store's redesign
 
 `bench/run-fleet` on one quiet 32-core machine: 150,000 ops/s for 60 s after a warm-up of 40 s, with the two
 commits alternating. Each uses its own generator, so 7db6a38 has single-writer disks and real takeovers. No
@@ -54,3 +56,100 @@ on an idle virtual machine with 32 cores. The runs alternated. Each verified eve
 
 The second run of 328edd5 proves nothing, because of its steal time. Against the other two, the p99 is about 0.8 ms worse at equal CPU time; the cause
 was not traced. The migration pause now includes `handover`, whereas the takeover used to follow it, in the destination's first write.
+
+## The generational store on the disk
+
+Three alternating runs of 60 s with [`bench/run-fleet --no-read-back`](../docs/benchmarks.md#the-main-job-in-one-command). Steal
+time was at most 0.21 cores, and the generator's lag at most 0.34 ms at p99. No node was fenced or excluded.
+
+| | Release 0.1.0 | Commit `f163d2b` | Target |
+|---|---|---|---|
+| **150,000 ops/s: saved write p99** | 25, 27, 28 s | **22, 27, 22 s** | 2 ms, missed |
+| p50 | 2.0, 2.1, 1.5 s | 1.0, 1.3, 0.8 s | |
+| KB written + read per operation, with a backlog that merges overwrites | 6.5 to 6.7 + 1.7 | 5.8 to 6.1 + 0.0 | 7.7 + 1.1 |
+| **75,000 ops/s: saved write p99** | 302, 279, 141 ms | **38, 82, 54 ms** | 2 ms, missed |
+| p50 | 1.6, 1.9, 1.7 ms | 1.6, 2.0, 1.5 ms | |
+| p99 of the median second | 2.7, 10, 3.0 ms | 2.9, 6.2, 2.8 ms | |
+| KB written + read per operation | 9.5 to 9.7 + 1.8 | 8.2 to 8.4 + 0.0 | |
+| Write requests per operation | 0.25 to 0.30 | 0.38 to 0.46 | |
+| Cores of hosts + targets, with polling | 5.3 + 5.9 | 5.3 + 5.9 | |
+
+The fixes of 0.2.0 write a sixth more to the disk, mostly for the log's end markers and parities, which the other figures of this section do not include. Three alternating runs
+of 25 s show that. They ran on an otherwise idle machine of the same kind, with `bench/run-fleet --rate 75000 --warmup 10 --duration 25 --no-read-back`. The first had high steal time.
+
+| 75,000 ops/s | Commit `3321fdc` | Commit `644e3c9` |
+|---|---|---|
+| Saved write p50 | 1.5, 1.4, 1.6 ms | 1.5, 1.7, 1.7 ms |
+| Saved write p99 | 15, 3.5, 3.4 ms | 3.3, 3.6, 3.7 ms |
+| KB written per operation | 8.5 to 8.7 | 10.0 to 10.1 |
+| Cores of hosts + targets | 5.0 to 5.3 + 5.8 to 6.0 | 5.0 to 5.6 + 6.0 |
+
+On a machine whose disk throttles later, four single runs at 150,000 ops/s wrote 7.5 to 7.8 KB per operation and read at most 0.2.
+The only one without other load or high steal time had a p99 of 6.6 ms. With the
+store 75% full, one run of 40 s at 60,000 ops/s took 9.7 + 0.0 KB, against 16.9 + 8.3 for release 0.1.0.
+
+These figures are older. Unless a row names a commit, they and the variants are from `926943f`:
+
+| Offered ops/s | Seconds | Saved write p50, ms | p99 | p99.9 | Cores: hosts, targets |
+|---|---|---|---|---|---|
+| One client, three runs, stores of 2 GiB | | 0.45, 0.43, 0.40 | | | |
+| 25,000, before compaction starts | 6 | 1.1 | 2.0 | 3.3 | 2.1, 4.6 |
+| 50,000, three runs | 10 | 1.3, 2.0, 1.2 | 2.4, 7.9, 2.5 | 6.4, 11, 5.1 | 4.1, 5.7 |
+| 150,000 in memory, three runs of `7db6a38` | 60 | 1.8, 1.6, 1.9 | 10, 7.6, 11 | 19, 13, 23 | 9.2, 6.5 |
+| 150,000, half size | 6 | 2.2 | 5.2 | 7.2 | 9.1, 5.9 |
+| 200,000, in memory | 6 | 3.6 | 22 | 37 | 10.5, 6.0 |
+
+![Saved-write latency against the achieved rate, before the generational store](../docs/latency.svg)
+
+### Variants
+
+Half size, one run of 5 or 6 s each. The target is a p99 of 3 ms at 150,000 ops/s, or at 80% of the
+variant's disk limit. It counts as missed for every variant: five reach 3 ms, but only at the lower rate
+of this table.
+
+| Variant | Saved write p50; p99 in ms, at 50,000 ops/s | At a higher rate |
+|---|---|---|
+| Working set twice the host caches (`host.cache_size=32M`) | 1.2; 2.6 | 100,000: 1.6; 3.9 |
+| Store 75% full | At 25,000: 1.1; 2.7 | 40,000, or 780 MB/s on the disk: 1.3; 4.5 |
+| Bursts of twice the rate | 1.4; 5.0 | |
+| Misaligned sizes up to 1 MiB, the same bytes | 1.4; 6.4 | 100,000: 2.0; 8.4 |
+| A flush after every write | 1.4; 5.1 | |
+| 90% cold reads (`host.cache_size=32M`) | 1.2; 2.2 | 150,000: 2.6; 9.8 |
+| Sequential streams | 1.2; 2.6 | 100,000: 1.3; 7.3 |
+| Evacuation of a host | 1.2; 2.3 | |
+| During `fencevol scrub` (commit `2c2250e`) | 1.3; 7.1 | |
+
+## The steps of a saved write
+
+At `926943f`. A saved write is two requests, each with a wake-up of the host and of the client (0.2 ms for the write).
+Its flush then takes these steps. The times are means in microseconds, with two threads on each target.
+
+| Step | Work | One client | 100,000 ops/s |
+|---|---|---|---|
+| Host to primary | Copy, encrypt, send; receive, decrypt, check the locks | 40 | 167 |
+| Primary to backup | Checksum, copy into the batch, submit it; encrypt, send, receive, decrypt | 80 | 173 |
+| Wait for the batch in flight | | 10 | 238 |
+| Log write, on both targets at once | A write and a flush in the one queue, and two interrupts | 185 | 479 |
+| Acknowledgement and commit | Send, receive, update the index | 29 | 191 |
+| Primary to host | Send, wake the host, decrypt | 79 | 210 |
+
+## After the work on the data paths
+
+328edd5 against d2ddd903, in memory at 150,000 ops/s, on an idle virtual machine with 32 AMD EPYC cores whose memory had been touched once. Each run
+measured 60 s after a warm-up of 40 s. `bench/run-fleet` and the generator of d2ddd903 drove both, with the same CPU placement, and with `--plain-names` for 328edd5.
+The rows are in the order of the runs, and none was left out. Times are in ms.
+
+| Commit | ops/s | Saved write p50 | p99 | p99.9 | Maximum | Cores of hosts + targets | Generator lag p99 | Steal, cores | Shared block; cold read; migration, p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 328edd5 | 150,050 | 1.53 | 5.73 | 24.90 | 48 | 9.5 + 6.6 | 0.23 | 0.34 | 7.44; 4.18; 7.34 |
+| d2ddd903 | 149,909 | 1.04 | 3.10 | 9.83 | 44 | 8.7 + 6.0 | 0.21 | 0.41 | 2.80; 1.97; 15.86 |
+| 328edd5 | 149,980 | 1.26 | 3.31 | 6.39 | 28 | 9.3 + 6.5 | 0.10 | 0.08 | 3.21; 2.93; 4.92 |
+| d2ddd903 | 150,064 | 0.96 | 2.67 | 4.46 | 47 | 8.8 + 6.0 | 0.10 | 0.07 | 2.77; 1.63; 12.26 |
+| 328edd5 | 150,044 | 1.12 | 3.13 | 7.70 | 41 | 9.1 + 6.8 | 0.09 | 0.02 | 2.42; 2.69; 4.75 |
+| d2ddd903 | 150,082 | 0.78 | 1.95 | 3.05 | 13 | 8.4 + 6.0 | 0.09 | 0.01 | 1.88; 1.18; 7.80 |
+
+No answer was wrong, and no node was fenced or excluded. Only the last two runs included `check` and the read-back, which passed.
+
+The first two runs prove nothing, because of their steal time. In the other two pairs the p99 fell by 0.6 and 1.2 ms, and the CPU time by 6 and 9%. Both commits became faster as the steal
+time fell, so only adjacent runs compare. The targets of 1.5 ms and of 1.3 times the floor's cores are missed; the floor was not run in this series. The migration pause is
+1.6 to 2.5 times as long. [Inline I/O](target-data-path.md#variants) is part of the gain, and applies only to tmpfs.

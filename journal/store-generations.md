@@ -93,7 +93,7 @@ So both patterns miss 5 ms by themselves, without a network and without the pref
 backlog of under a second is much shorter than the product's, though. The prefill and the merging of overwrites are the suspected
 reasons; neither was isolated.
 
-[The manual](../docs/performance.md#the-fleet-job) has the three alternating runs of f163d2b against a6518d9: a p99 of 22, 27 and 22 s against 25, 27 and 28 at
+[main-job](main-job.md#the-generational-store-on-the-disk) has the three alternating runs of f163d2b against a6518d9: a p99 of 22, 27 and 22 s against 25, 27 and 28 at
 150,000 ops/s, which is no clear gain, and 38, 82 and 54 ms against 302, 279 and 141 at 75,000. The last rule for young segments (0e7c6a8) came after them.
 
 The development machine's disk throttles later. There the job had a p99 of 25 s before the change. With filling it had 0.93 s (steal 2.6),
