@@ -407,7 +407,7 @@ No load has a writer that stays idle for 30 s.
 
 ## The check of resumption, snapshots, moves and spares
 
-This check is model-labelled, and its author wrote none of the product apart from the four fixes below. It used two
+This check is model-labelled, and its author wrote none of the product apart from the five fixes below, which nobody else has reviewed. It used two
 pipelined recorders outside the repository, on 4 cores of a machine whose load average was about 100, with the stores in memory.
 
 - **VMs.** Four VMs have two attached disks each, dense or sparse, and up to 64 requests in flight on each. They reconnect and repeat
@@ -431,17 +431,32 @@ Each run ends with `check`, `scrub` and a scan of all data, which each replica s
 | A dirty bitmap lists every change | A clean block that differs |
 | P8 | A cell that is torn, or of another disk or offset |
 
-| Recorder, on commits from a1a59ffe to d2ddd903 | Runs of 35 to 45 s | Requests | Faults | Lost writes or wrong answers |
-|---|--:|--:|--:|---|
-| VMs: 3,198 resumptions, at least 3,482 moves, 671 migrations, 372 restores, 2,358 snapshots, 191 rollbacks, 155 clones, 379 streams, 27 replaced targets | 91 | 8,060,413 | 3,851 | None |
-| Plain clients | 29 | 2,152,904 | 1,300 | None |
+| Commits | Recorder | Runs of 35 to 45 s | Requests | Faults | Lost writes or wrong answers |
+|---|---|--:|--:|--:|---|
+| Earlier ones of this release | VMs | 129 | 11,585,394 | 5,495 | **One run**, below |
+| | Plain clients | 40 | 2,937,187 | 1,895 | None |
+| d63c440a, with all fixes | VMs | 35 | 2,788,103 | 1,563 | None |
+| | Plain clients | 8 | 608,824 | 377 | None |
+
+| The VMs' runs | Resumptions | Moves | Migrations | Restores | Snapshots | Rollbacks | Clones | Streams | Replaced targets | Growths to five monitors |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| All | 5,736 | At least 6,534 | 1,132 | 711 | 4,345 | 375 | 291 | 844 | 58 | 11 |
+| Of d63c440a | 1,023 | 688 | 218 | 171 | 1,002 | 99 | 67 | 245 | 20 | 5 |
 
 **The checker can fail.** A host that does not record blocks in its crash log, and one that resumes after a fence with dirty data, each gave wrong
 reads in their first run, of 12 and 25 s. Of 33 randomly altered records it rejected 30, and some of each of 7 kinds. Not every alteration is a violation.
 
 ### What it found
 
-None of these lost data. The checker permits a stale attachment after any fault of its host, so it missed the first two. They appeared once
+**Saved data became zeros**, in one run of c3318f31. A VM wrote parts of two blocks while another host merged a deleted snapshot into the disk's head, and that host was killed.
+A merge copies the head's blocks into the parent, empties the head's extent, and only then replaces the map entry. After a crash in between, reads find the copies. But the write had
+already found its blocks in the head, and had released its pins before it wrote. It then modified absent blocks, whose other bytes became zeros and hid the copies.
+
+Partial writes, partial zeroing and atomic operations now keep the head's map block pinned from the lookup until their end. Holding the pin around the existing write was rejected untried: that write pins
+the block again, which could wait behind the merge's recall. `MergeCrash.PartialModificationsKeepTheRestOfTheirBlocks` fails without the fix, for a write and for zeroing, but only with blocks that must be copied first,
+whose round trip lets the recall arrive. It has no atomic operation. `snapshot_crash_test.cpp` had missed the bug because its VM writes only whole blocks. At one failure in 129 runs, the 35 later runs alone would not show that it is fixed.
+
+The other four lost no data. The checker permits a stale attachment after any fault of its host, so it missed the first two. They appeared once
 two further runs had only host crashes with prompt restarts, and counted every stale attachment: 14 in 72 faults, and after the fixes none in 82.
 
 | Bug | Cause and fix | Test |
@@ -450,6 +465,8 @@ two further runs had only host crashes with prompt restarts, and counted every s
 | Repeating `disk move` after a host's crash, as the manual says, made the VM stale | Another host moved the disk as a closed one. A move now refuses a disk whose owner's host is fenced, until that host returns or `host fence` revokes its clients. A move that starts and commits between the host's join and the resumption is still possible | `test_disk_of_a_crashed_host_moves_only_after_host_fence` |
 | A VM that reconnected during a move's commit was refused once | The handshake did not route a token again. The simulator found it too | `InterruptedCommits.AttachmentResumesInThePairOfItsDisk` |
 | A clean stop ended with an error after 60 s | A `detach` waited for an epoch, which a stopping host never starts | `test_stop_ends_a_detach_that_waits_for_an_epoch` |
+
+**Unexplained:** in one run, a trim and an unlock of shared disks took 8 s without a fault, with seven clusters on the 4 cores. They ended within 0.4 s of a resync, which slows writers and is the probable cause.
 
 **Errors of the recorder**, which caused the other findings: in five runs it expected a VM's old token to be stale after the VM had changed to clones, and in three its last scan
 could not start. The plain clients' checker also had to permit `ENOSPC` for a trim of a disk with snapshots, as the manual does.
