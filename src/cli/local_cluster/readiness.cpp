@@ -54,9 +54,14 @@ std::string describe_unready_host(const NodeConfig& host, const Result<HostReadi
   return host.name + ": " + (readiness ? readiness->waiting_reason : readiness.error().message);
 }
 
+// A held host may be down. If it is one of the running `nodes`, it must know of its hold, so that
+// it refuses clients with that reason.
 std::string describe_unready_host(const NodeConfig& host, const Result<HostReadiness>& readiness,
-                                  const View& view) {
-  std::string reason = view.is_host_held(host.name) ? "" : describe_unready_host(host, readiness);
+                                  const View& view, std::span<const LocalNode> nodes) {
+  const auto is_host = [&](const LocalNode& node) { return node.get_config().name == host.name; };
+  const bool is_exempt = view.is_host_held(host.name) && ((readiness && readiness->is_held) ||
+                                                          std::ranges::none_of(nodes, is_host));
+  std::string reason = is_exempt ? "" : describe_unready_host(host, readiness);
   if (reason.empty() && readiness && !readiness->unreachable_shards.empty()) {
     return fmt::format("{} cannot reach the primary of shard {}", host.name,
                        readiness->unreachable_shards.front());
@@ -67,13 +72,13 @@ std::string describe_unready_host(const NodeConfig& host, const Result<HostReadi
 // Each probe of a host is a handshake. So the next call asks all hosts only if `unready_host`,
 // which was the first one not to be ready, has become ready.
 Task<std::string> probe_hosts(AdminContext context, const View& view,
-                              const NodeConfig*& unready_host) {
+                              std::span<const LocalNode> nodes, const NodeConfig*& unready_host) {
   const auto probe = [&context](const NodeConfig& host) {
     return call_host(context.loop, host.address, HostReadinessRequest{}, query_timeout);
   };
   if (unready_host != nullptr) {
     const Result<HostReadiness> readiness = co_await probe(*unready_host);
-    if (std::string reason = describe_unready_host(*unready_host, readiness, view);
+    if (std::string reason = describe_unready_host(*unready_host, readiness, view, nodes);
         !reason.empty()) {
       co_return reason;
     }
@@ -82,14 +87,14 @@ Task<std::string> probe_hosts(AdminContext context, const View& view,
   const auto answers = co_await call_each_node<HostReadiness>(hosts, probe);
   std::string first_reason;
   for (size_t index = 0; index < hosts.size() && first_reason.empty(); ++index) {
-    first_reason = describe_unready_host(hosts[index], answers[index], view);
+    first_reason = describe_unready_host(hosts[index], answers[index], view, nodes);
     unready_host = &hosts[index];
   }
   co_return first_reason;
 }
 
 Task<std::string> probe_cluster(AdminContext context, ReadinessGoal goal,
-                                const NodeConfig*& unready_host) {
+                                std::span<const LocalNode> nodes, const NodeConfig*& unready_host) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
   std::string reason = status ? describe_unready_part(*status, goal) : status.error().message;
   // A quorum in pair 0 is what adds the other pairs.
@@ -106,7 +111,7 @@ Task<std::string> probe_cluster(AdminContext context, ReadinessGoal goal,
   if (!reason.empty()) {
     co_return pairs.label_text(pair_index, reason);
   }
-  co_return co_await probe_hosts(context, status->view, unready_host);
+  co_return co_await probe_hosts(context, status->view, nodes, unready_host);
 }
 
 // The probes use the bound address, so they bypass a proxy in front of the node.
@@ -158,8 +163,9 @@ Task<Status> poll_until_ready(EventLoop& loop, std::span<const LocalNode> nodes,
 Task<Status> wait_for_cluster(AdminContext context, std::span<const LocalNode> nodes,
                               ReadinessGoal goal, Duration timeout) {
   const NodeConfig* unready_host = nullptr;
-  co_return co_await poll_until_ready(context.loop, nodes, timeout,
-                                      [&] { return probe_cluster(context, goal, unready_host); });
+  co_return co_await poll_until_ready(context.loop, nodes, timeout, [&] {
+    return probe_cluster(context, goal, nodes, unready_host);
+  });
 }
 
 Task<Status> wait_for_node(AdminContext context, const LocalNode& node, Duration timeout) {
