@@ -153,3 +153,18 @@ No answer was wrong, and no node was fenced or excluded. Only the last two runs 
 The first two runs prove nothing, because of their steal time. In the other two pairs the p99 fell by 0.6 and 1.2 ms, and the CPU time by 6 and 9%. Both commits became faster as the steal
 time fell, so only adjacent runs compare. The targets of 1.5 ms and of 1.3 times the floor's cores are missed; the floor was not run in this series. The migration pause is
 1.6 to 2.5 times as long. [Inline I/O](target-data-path.md#variants) is part of the gain, and applies only to tmpfs.
+
+## Earlier runs on the disk
+
+[Performance](../docs/performance.md) has the alternating runs of d2ddd903 and 328edd5, which replace these.
+
+Series of three runs, with `bench/run-fleet DIR --rate RATE --no-read-back`. Both commits predate `328edd5` and the CPU placement.
+
+| Offered ops/s | Commit | Seconds | Saved write p50 | p99 | KB written per operation | Target for the p99 |
+|---|---|---|---|---|---|---|
+| 150,000 | `f163d2b` | 60 | 1.0, 1.3, 0.8 s | 22, 27, 22 s | 5.8 to 6.1, with a backlog that merges overwrites | 2 ms: missed |
+| 75,000 | `f163d2b` | 60 | 1.6, 2.0, 1.5 ms | 38, 82, 54 ms | 8.2 to 8.4 | 2 ms: missed |
+| 75,000 | `644e3c9` | 25, after a warm-up of 10 | 1.5, 1.7, 1.7 ms | 3.3, 3.6, 3.7 ms | 10.0 to 10.1 | 2 ms: missed |
+
+One run of 6 s of `4f05f45a` at 75,000 ops/s, with stores of 8 GiB and a warm-up of 3 s, was draining a backlog and had a p99 of 12 s. It wrote 9.6 KB per
+operation, which misses the target of 7.7.
