@@ -36,6 +36,17 @@ def hash_store(target):
     return hashlib.sha256(get_store_path(target).read_bytes()).digest()
 
 
+def wait_for_idle_store(target):
+    """Returns its hash. A refused target still recovers its log and prewrites free segments."""
+
+    def get_stable_hash():
+        store_hash = hash_store(target)
+        time.sleep(2)
+        return store_hash if hash_store(target) == store_hash else None
+
+    return wait_until(get_stable_hash, f"{target.name} has stopped writing its store")
+
+
 def start_new_spare(cluster):
     """Unlike `cluster up`, it starts no other node."""
     name = f"spare-{len(cluster.spares)}"
@@ -111,11 +122,17 @@ def test_replaced_target_is_refused_and_kept_also_after_a_power_cut(unstarted_cl
     wait_for_warning(cluster, "target-1 is refused")
     wait_until(lambda: "waiting for spare-0" in cluster.run_cli("status"), "the cold start waits")
     assert cluster.get_status()["health"] == "unavailable"
-    store_hash = hash_store(replaced)
+    store_hash = wait_for_idle_store(replaced)
     cluster.reopen_cluster()
     run_qemu_io(cluster.hosts[0], disk, "read -P 2 0 1M", "write -P 3 0 1M")
     assert list_target_names(cluster) == ["target-0", "spare-0"]
     assert hash_store(replaced) == store_hash
+    cluster.cut_power([survivor, cluster.spares[0]])
+    cluster.wait_for_health("unavailable")
+    cluster.wait_for_state(cluster.spares[0], "down")
+    cluster.run_cli("force", replaced.name, "--accept-data-loss")
+    cluster.wait_for_state(cluster.hosts[0], "active")
+    run_qemu_io(cluster.hosts[0], disk, "read -P 1 0 1M")
 
 
 def test_only_force_readmits_a_replaced_target(unstarted_cluster):
