@@ -25,7 +25,10 @@ enum class ErrorCode : uint8_t {
   unauthenticated,
   protocol_violation,
   unavailable,
-  stale,  // The client or its host was fenced (I6).
+  stale,     // The client or its host was fenced (I6).
+  outdated,  // The request refers to a view, epoch or revision that has changed. It had no effect.
+  inconclusive,  // Stored data may be incomplete, and does not show whether a saved write is lost.
+  connection_replaced,  // A shared connection was reopened, so its streams must be too.
 };
 
 struct Error {

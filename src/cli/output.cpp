@@ -135,7 +135,9 @@ void print_json_outcome(const Status& status, bool is_output_reserved) {
                                   "corruption",         "timeout",
                                   "connection_refused", "connection_closed",
                                   "unauthenticated",    "protocol_violation",
-                                  "unavailable",        "stale"};
+                                  "unavailable",        "stale",
+                                  "outdated",           "inconclusive",
+                                  "connection_replaced"};
   Json outcome{{"ok", status.has_value()}};
   if (!status) {
     const auto index = static_cast<size_t>(status.error().code);

@@ -285,7 +285,8 @@ void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
 // once.
 void HeartbeatClient::handle_stream_close(MonitorId monitor, const Error& error) {
   close_link(monitor, error);
-  if (links_[to_integer(monitor)].multiplexer != nullptr && error.code == ErrorCode::stale) {
+  if (links_[to_integer(monitor)].multiplexer != nullptr &&
+      error.code == ErrorCode::connection_replaced) {
     attach_multiplexer(monitor);
     send_heartbeats();
   }

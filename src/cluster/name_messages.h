@@ -54,7 +54,8 @@ struct NameFilterRebuild {
 };
 
 // To every monitor, on name_change_channel of the pair. The leader answers once it is committed,
-// or with ErrorCode::stale if a rebuild no longer applies, or if the pair is closed to an addition.
+// or with ErrorCode::outdated if a rebuild no longer applies, or if the pair is closed to an
+// addition.
 struct NameFilterRequest {
   ClusterId cluster_id{};
   std::variant<NameAddition, NameFilterReset, NameFilterRebuild, PairClosure> change;

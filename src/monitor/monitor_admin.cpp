@@ -132,7 +132,7 @@ Task<Result<FenceOutcome>> attempt_fence(EventLoop& loop, const ClusterConfig& c
   }
   const Result<FenceOutcome> outcome = co_await call_monitor<FenceOutcome>(
       loop, leader->leader.address, FenceHostRequest{*host, accepts_outage}, change_call_timeout);
-  if (!outcome && outcome.error().code == ErrorCode::stale) {
+  if (!outcome && outcome.error().code == ErrorCode::outdated) {
     host.reset();
   }
   co_return outcome;
@@ -148,7 +148,7 @@ Task<Status> format_on_monitor(EventLoop& loop, MonitorEntry monitor, FormatPair
   while (true) {
     const auto response =
         co_await call_monitor<std::monostate>(loop, monitor.address, request, format_call_timeout);
-    if (response || response.error().code != ErrorCode::stale) {
+    if (response || response.error().code != ErrorCode::outdated) {
       co_return add_error_context(monitor.name, response).map([](std::monostate) {});
     }
     co_await sleep_for(loop, retry_delay);
@@ -290,7 +290,7 @@ Task<Result<std::vector<std::string>>> request_change(
 }
 
 bool is_outcome_unknown(const Error& error) {
-  return !is_refusal(error) && error.code != ErrorCode::stale;
+  return !is_refusal(error) && error.code != ErrorCode::outdated;
 }
 
 Task<Result<OverrideTicket>> fetch_ticket(EventLoop& loop, std::string address) {
@@ -298,7 +298,8 @@ Task<Result<OverrideTicket>> fetch_ticket(EventLoop& loop, std::string address) 
                                       change_call_timeout);
 }
 
-// Fails with ErrorCode::stale if the monitor has changed nothing and the request can be repeated.
+// Fails with ErrorCode::outdated if the monitor has changed nothing and the request can be
+// repeated.
 Task<Status> request_monitor_override(EventLoop& loop, std::string address,
                                       OverrideCallbacks callbacks) {
   const Result<OverrideTicket> ticket = co_await fetch_ticket(loop, address);
@@ -391,8 +392,8 @@ class PrimaryOverride {
   Result<ForcedShards> find_outcome(const View& previous, const View& view) const {
     ForcedShards forced = list_forced_shards(previous, view);
     if (forced.epochs.empty()) {
-      return make_error(ErrorCode::stale, "the monitors have committed view {} without an override",
-                        view.version);
+      return make_error(ErrorCode::outdated,
+                        "the monitors have committed view {} without an override", view.version);
     }
     const auto events = std::views::reverse(view.events);
     const auto event = std::ranges::find(events, "override", &StoredEvent::kind);
@@ -565,7 +566,7 @@ Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::s
   const TimePoint deadline = loop.get_time() + force_retry_timeout;
   while (true) {
     const Status response = co_await request_monitor_override(loop, (*monitor)->address, callbacks);
-    if (response || response.error().code != ErrorCode::stale || loop.get_time() >= deadline) {
+    if (response || response.error().code != ErrorCode::outdated || loop.get_time() >= deadline) {
       co_return response;
     }
     co_await sleep_for(loop, retry_delay);

@@ -93,7 +93,8 @@ struct GetClusterStatus {};
 struct GetMonitorEvents {};
 
 // To the leader. Response: FenceOutcome, once the view has ended `host.epoch`. Fails with
-// ErrorCode::stale if that epoch's clients are not revoked, and the host has started another one.
+// ErrorCode::outdated if that epoch's clients are not revoked, and the host has started another
+// one.
 struct FenceHostRequest {
   HostIdentity host;
   // While a shard does not serve, is_fence_in_effect() suffices, and no log needs to record it.
@@ -131,7 +132,7 @@ enum class OverrideStep : uint8_t { commit, prepare, cancel, cancel_or_commit };
 
 // To the leader: the target becomes the primary and the only in-sync target of each shard that has
 // no serving primary, except that shards with a newer running copy are forced only if no other
-// shard is. Response: ForcedShards, once the view is committed. ErrorCode::stale means that this
+// shard is. Response: ForcedShards, once the view is committed. ErrorCode::outdated means that this
 // request has proposed no override.
 struct ForcePrimaryRequest {
   std::string target_name;

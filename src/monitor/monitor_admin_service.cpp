@@ -172,7 +172,7 @@ class RequestHandler {
     }
     // The command may have failed long ago. One that still runs repeats its request for that epoch.
     if (const HostEpoch epoch = entry->get_last_started_epoch(); epoch != host.epoch) {
-      co_return make_error(ErrorCode::stale, "{} has started epoch {}; the request is for {}",
+      co_return make_error(ErrorCode::outdated, "{} has started epoch {}; the request is for {}",
                            entry->name, epoch, host.epoch);
     }
     Decision decision = decide_client_revocation(monitor_->get_view(), host.host);
@@ -217,7 +217,7 @@ class RequestHandler {
   Status check_ticket(const OverrideTicket& ticket) const {
     if (ticket.process != monitor_->get_consensus().get_process() ||
         context_.loop.get_time() >= TimePoint{ticket.expiry_time}) {
-      return make_error(ErrorCode::stale, "{} could not begin the override within {} ms",
+      return make_error(ErrorCode::outdated, "{} could not begin the override within {} ms",
                         context_.node.name, override_ticket_lifetime / 1ms);
     }
     return {};
@@ -252,7 +252,7 @@ class RequestHandler {
       }
       if (is_replaced) {
         monitor_->readmit_target(name);
-        return make_error(ErrorCode::stale, "{} sends no heartbeats", name);
+        return make_error(ErrorCode::outdated, "{} sends no heartbeats", name);
       }
     }
     return find_target(view, name);
@@ -268,12 +268,12 @@ class RequestHandler {
       status = check_ticket(request.ticket);
     }
     if (status && monitor_->get_view().get_id() != request.view_id) {
-      status = make_error(ErrorCode::stale, "the view has version {}; the request is for {}",
+      status = make_error(ErrorCode::outdated, "the view has version {}; the request is for {}",
                           monitor_->get_view().version, request.view_id.version);
     }
     if (!status) {
       // Tells the command that nothing is proposed, so that it can repeat the request.
-      status.error().code = ErrorCode::stale;
+      status.error().code = ErrorCode::outdated;
       co_return forward_error(status);
     }
     const View& view = monitor_->get_view();
@@ -288,7 +288,7 @@ class RequestHandler {
       Decision unchanged{view};
       ++unchanged.view.version;
       monitor_->propose_decision(std::move(unchanged));
-      co_return make_error(ErrorCode::stale, "the override is cancelled");
+      co_return make_error(ErrorCode::outdated, "the override is cancelled");
     }
     const Evidence evidence = monitor_->collect_current_evidence(request.target_name);
     const Result<TargetId> forced_target = find_forced_target(request.target_name, evidence);
@@ -296,7 +296,8 @@ class RequestHandler {
     // one.
     if (const std::optional<TargetId> target =
             monitor_->find_target_with_pending_report(evidence)) {
-      co_return make_error(ErrorCode::stale, "{} may be running, but {} has no report of its logs",
+      co_return make_error(ErrorCode::outdated,
+                           "{} may be running, but {} has no report of its logs",
                            view.get_target(*target).name, context_.node.name);
     }
     Result<Decision> decision = forced_target.and_then(
@@ -306,7 +307,7 @@ class RequestHandler {
     }
     if (request.step == OverrideStep::prepare) {
       monitor_->start_election();
-      co_return make_error(ErrorCode::stale, "the monitors have not completed their election");
+      co_return make_error(ErrorCode::outdated, "the monitors have not completed their election");
     }
     ForcedShards forced = list_forced_shards(view, decision->view);
     status = co_await commit_decision(std::move(*decision));
@@ -329,7 +330,7 @@ class RequestHandler {
   Result<Decision> decide_request(const ReconfigureRequest& request) {
     if (const uint64_t revision = monitor_->get_view().operator_revision;
         revision != request.operator_revision) {
-      return make_error(ErrorCode::stale, "operator_revision is {}; the request is for {}",
+      return make_error(ErrorCode::outdated, "operator_revision is {}; the request is for {}",
                         revision, request.operator_revision);
     }
     Result<Decision> decision =

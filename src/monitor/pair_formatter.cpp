@@ -55,7 +55,7 @@ Task<Status> format_added_pairs(NodeContext context, View view, uint32_t running
                          format_cluster_id(context.cluster.cluster_id));
   }
   if (view.operator_revision != request.operator_revision) {
-    co_return make_error(ErrorCode::stale, "operator_revision is {}; the request is for {}",
+    co_return make_error(ErrorCode::outdated, "operator_revision is {}; the request is for {}",
                          view.operator_revision, request.operator_revision);
   }
   ClusterConfig cluster = context.cluster;

@@ -20,7 +20,7 @@ Task<Result<typename Request::Response>> call_metadata_primary(AdminContext cont
     auto response = co_await call_target(context.loop, address, request, timeout);
     if (response || attempt == max_retry_count ||
         (response.error().code != ErrorCode::unavailable &&
-         response.error().code != ErrorCode::stale)) {
+         response.error().code != ErrorCode::outdated)) {
       co_return response;
     }
     co_await sleep_for(context.loop, attempt * 100ms);

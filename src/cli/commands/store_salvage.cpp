@@ -28,7 +28,7 @@ Status check_no_log_is_newer(const ClusterStatus& status, const std::string& nam
       if (peer.state != TargetState::down && own != target->shards.end() &&
           report.last_position > own->last_position &&
           !status.shards.at(to_integer(report.shard)).is_serving) {
-        return make_error(ErrorCode::stale,
+        return make_error(ErrorCode::outdated,
                           "{} is not forced, because {} has the newer log of shard {}; compare the "
                           "logs in `fencevol status`, and run `force` again",
                           name, peer.name, report.shard);

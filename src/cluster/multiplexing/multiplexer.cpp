@@ -13,11 +13,11 @@ constexpr Duration idle_timeout = 1s;
 Multiplexer::Multiplexer(EventLoop& loop, const std::string& address, Duration heartbeat_interval)
     : loop_(loop),
       endpoint_{address, multiplexed_heartbeat_channel},
-      spare_streams_(
-          loop, heartbeat_interval,
-          [this](std::unique_ptr<Stream> stream) {
-            replace_connection(std::move(stream), {ErrorCode::stale, "the connection was silent"});
-          }),
+      spare_streams_(loop, heartbeat_interval,
+                     [this](std::unique_ptr<Stream> stream) {
+                       replace_connection(std::move(stream), {ErrorCode::connection_replaced,
+                                                              "the connection was silent"});
+                     }),
       idle_timer_(loop.create_timer([this] { close_unused_connection(); })) {}
 
 std::unique_ptr<Stream> Multiplexer::open_stream(PairIndex pair) {
@@ -40,7 +40,7 @@ void Multiplexer::start_spare_attempts(Duration silence, size_t client_count) {
 
 void Multiplexer::reconnect_if_silent(Duration silence) {
   if (loop_.get_time() - input_time_ >= silence) {
-    replace_connection(nullptr, {ErrorCode::stale, "no answer to heartbeats"});
+    replace_connection(nullptr, {ErrorCode::connection_replaced, "no answer to heartbeats"});
   }
 }
 

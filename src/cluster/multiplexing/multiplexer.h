@@ -8,7 +8,8 @@
 
 namespace fencevol {
 
-// The streams to one address. If the connection is replaced, they close with ErrorCode::stale.
+// The streams to one address. If the connection is replaced, they close with
+// ErrorCode::connection_replaced.
 class Multiplexer final : private MultiplexedStreams, private StreamHandler {
  public:
   Multiplexer(EventLoop& loop, const std::string& address, Duration heartbeat_interval);

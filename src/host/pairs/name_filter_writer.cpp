@@ -24,7 +24,7 @@ Task<Status> NameFilterWriter::add_names(const std::vector<std::string>& names,
   std::ranges::transform(names, std::back_inserter(addition.hashes), compute_name_hash);
   const NameFilterRequest request{context_.cluster.cluster_id, std::move(addition)};
   Status status = co_await commit_change(request);
-  if (!status && status.error().code == ErrorCode::stale) {
+  if (!status && status.error().code == ErrorCode::outdated) {
     status.error().code = ErrorCode::invalid_argument;  // The pair is closed.
   }
   co_return status;
@@ -38,7 +38,7 @@ Task<Status> NameFilterWriter::reset_filter() {
 Task<Status> NameFilterWriter::commit_change(NameFilterRequest request) {
   for (uint64_t retry_count = 0; pair_.get_volume() != nullptr; ++retry_count) {
     if (const Status status = co_await call_monitors(request);
-        status || status.error().code == ErrorCode::stale) {
+        status || status.error().code == ErrorCode::outdated) {
       co_return status;
     }
     co_await sleep_for(context_.loop,
@@ -57,13 +57,13 @@ Task<Status> NameFilterWriter::call_monitors(NameFilterRequest request) {
     calls.spawn(call_remote<std::monostate>(context_.loop, {monitor.address, name_change_channel},
                                             request, call_timeout),
                 [&](const Result<std::monostate>& response) {
-                  if (response || response.error().code == ErrorCode::stale) {
+                  if (response || response.error().code == ErrorCode::outdated) {
                     result = response.map([](std::monostate) {});
                   }
                   answered.notify_all();
                 });
   }
-  while (!result && result.error().code != ErrorCode::stale && !calls.is_empty()) {
+  while (!result && result.error().code != ErrorCode::outdated && !calls.is_empty()) {
     co_await answered.wait();
   }
   co_return result;

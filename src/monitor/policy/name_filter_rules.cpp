@@ -25,7 +25,7 @@ void add_hashes(NameFilter& filter, const std::vector<NameHash>& hashes) {
 
 Status add_names(View& view, PairIndex pair, const NameAddition& addition) {
   if (view.is_closed) {
-    return make_error(ErrorCode::stale,
+    return make_error(ErrorCode::outdated,
                       "pair {0} accepts no new disk name since `fencevol pair remove {0}`", pair);
   }
   if (addition.mover && view.find_host(addition.mover->host) != nullptr) {
@@ -55,7 +55,7 @@ Status rebuild_filter(View& view, PairIndex pair, const NameFilterRebuild& rebui
       sender == nullptr || sender->state != HostState::active ||
       sender->epoch != rebuild.sender.epoch) {
     increment_counter<"membership.name_filter_rebuild_refused">();
-    return make_error(ErrorCode::stale, "the rebuild of generation {} by epoch {} is outdated",
+    return make_error(ErrorCode::outdated, "the rebuild of generation {} by epoch {} is outdated",
                       rebuild.version.generation, rebuild.sender.epoch);
   }
   const std::vector<NameHash> later_hashes = find_unlisted_hashes(filter, rebuild);

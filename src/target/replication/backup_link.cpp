@@ -204,7 +204,7 @@ void BackupLink::on_status(const ReplicaStatus& status) {
     increment_counter<"replication.backup_log_incompatible">();
     // A peer that lost records must not count with its earlier acknowledgements.
     acknowledged_lsn_ = 0;
-    close_connection({ErrorCode::stale, "the peer's log cannot be continued"});
+    close_connection({ErrorCode::outdated, "the peer's log cannot be continued"});
     return;
   }
   if (acknowledged_lsn_ != 0) {
@@ -323,13 +323,13 @@ void BackupLink::on_revision_change() {
   // The new revision voids every earlier add_peer request, so the peer need not be awaited.
   if (is_required_ && !is_peer_in_sync) {
     core_.record_event("exclusion", peer_, "the primary continues without it");
-    close_connection({ErrorCode::stale, "the peer is not in sync"});
+    close_connection({ErrorCode::outdated, "the peer is not in sync"});
     health_.record_exclusion();
   }
   // I16: the acknowledgements of a replaced machine say nothing about its successor's disk.
   if (state_ != State::disconnected &&
       core_.view->get_target(peer_).generation != peer_generation_) {
-    close_connection({ErrorCode::stale, "another machine has become the peer"});
+    close_connection({ErrorCode::outdated, "another machine has become the peer"});
   }
   is_required_ = is_peer_in_sync;
   stable_since_ = core_.get_time();

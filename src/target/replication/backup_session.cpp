@@ -149,7 +149,7 @@ Status BackupSession::resume_streaming() {
 // An in-sync target never truncates: the order may come from an old copy of the primary's disk.
 Status BackupSession::check_is_out_of_sync() const {
   if (core_.is_self_in_sync()) {
-    return make_error(ErrorCode::stale, "resync was ordered while in sync at revision {}",
+    return make_error(ErrorCode::outdated, "resync was ordered while in sync at revision {}",
                       core_.get_entry().revision);
   }
   return {};

@@ -178,18 +178,18 @@ Status Replica::adopt_sender_view(Sender& sender) {
   }
   const auto view = std::make_shared<const View>(std::move(sender.view));
   if (view->targets.size() != core_.view->targets.size() || !core_.member.is_named_in(*view)) {
-    return make_error(ErrorCode::stale, "view {} names another machine as this target",
+    return make_error(ErrorCode::outdated, "view {} names another machine as this target",
                       view->version);
   }
   // I22: only the monitors know which of two cold starts they have abandoned.
   if (view->confirmed_cold_start != core_.view->confirmed_cold_start) {
-    return make_error(ErrorCode::stale, "view {} follows another cold start than view {}",
+    return make_error(ErrorCode::outdated, "view {} follows another cold start than view {}",
                       view->version, core_.view->version);
   }
   adopt_view(view);
   if (!has_same_generations(*view, *core_.view, sender.target)) {
-    return make_error(ErrorCode::stale, "view {} names another machine than view {}", view->version,
-                      core_.view->version);
+    return make_error(ErrorCode::outdated, "view {} names another machine than view {}",
+                      view->version, core_.view->version);
   }
   return {};
 }
@@ -205,14 +205,14 @@ Status Replica::on_hello(PeerConnectionId id, Sender& sender) {
   if (epoch != entry.epoch || sender.target != entry.primary || sender.target == core_.get_self() ||
       sender.incarnation != entry.primary_incarnation) {
     increment_counter<"replication.stale_primary_rejected">();
-    return make_error(ErrorCode::stale,
+    return make_error(ErrorCode::outdated,
                       "target {} of shard epoch {} is not the primary of epoch {}", sender.target,
                       epoch, entry.epoch);
   }
   // I22: the view is an old copy, and a resync would discard commits.
   if (const LogPosition position = core_.store.get_appended_state().position;
       position.epoch > epoch) {
-    return make_error(ErrorCode::stale, "the log ends at {}, after shard epoch {}",
+    return make_error(ErrorCode::outdated, "the log ends at {}, after shard epoch {}",
                       format_position(position), epoch);
   }
   if (!core_.is_self_in_sync() && !core_.conditions.foreign.is_empty()) {
@@ -446,7 +446,7 @@ Result<std::vector<BlockSet>> Replica::list_blocks_as_primary() const {
 void Replica::read_as_primary(const BlockSet& blocks, Callback<Result<Bytes>> done) {
   if (const Status status = check_is_serving(); !status) {
     // ErrorCode::unavailable would describe the blocks.
-    done(make_error(ErrorCode::stale, "{}", status.error().message));
+    done(make_error(ErrorCode::outdated, "{}", status.error().message));
     return;
   }
   repairer_.read_blocks(blocks, [shard = core_.shard, blocks,

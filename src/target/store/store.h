@@ -136,9 +136,9 @@ Task<Status> restore_superblock(NodeContext context, StoreParameters parameters)
 // Recovers each group on its loop; `group_loops` has get_group_count() elements, and may include
 // context.loop. Fails like read_store_parameters() and File::reserve_space(), and with
 // ErrorCode::corruption if durable records or the checkpoint are damaged beyond repair; that is
-// ErrorCode::io_error if a block is unreadable. Fails with ErrorCode::stale if the last batch of a
-// log is damaged and may have been acknowledged. After a failure the loops can be used for another
-// attempt. The task is cancelled only under the condition for destroying a Store.
+// ErrorCode::io_error if a block is unreadable. Fails with ErrorCode::inconclusive if the last
+// batch of a log is damaged and may have been acknowledged. After a failure the loops can be used
+// for another attempt. The task is cancelled only under the condition for destroying a Store.
 Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId target,
                                                 std::vector<EventLoop*> group_loops,
                                                 StoreRecoveryOptions options = {});

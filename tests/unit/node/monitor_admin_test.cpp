@@ -193,7 +193,7 @@ TEST_F(MonitorAdminTest, DelayedRequestOfAFailedForceHasNoEffect) {
   const ForcePrimaryRequest request{"target-1", ticket, fetch_status().view.get_id()};
   const auto response = simulator.run_task(call_monitor<ForcedShards>(loop, address, request, 3s));
   ASSERT_FALSE(response);
-  EXPECT_EQ(response.error().code, ErrorCode::stale);
+  EXPECT_EQ(response.error().code, ErrorCode::outdated);
   EXPECT_EQ(fetch_status().view.shards[0].primary, TargetId{0});
 }
 
@@ -391,7 +391,7 @@ TEST_F(MonitorAdminTest, DelayedRequestDoesNotForceALaterProcessOfAMonitor) {
   const auto response = simulator.run_task(
       call_monitor<std::monostate>(loop, address, ForceMonitorRequest{ticket}, 3s));
   ASSERT_FALSE(response);
-  EXPECT_EQ(response.error().code, ErrorCode::stale);
+  EXPECT_EQ(response.error().code, ErrorCode::outdated);
   EXPECT_FALSE(fetch_status().has_quorum);
 }
 

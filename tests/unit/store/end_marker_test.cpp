@@ -80,7 +80,7 @@ class EndMarkerTest : public testing::Test, public StoreHarness {
 
   // A start during the fault must neither succeed nor cut the log.
   void expect_wait_during_zeros(Location start, uint32_t block_count,
-                                ErrorCode expected_code = ErrorCode::stale) {
+                                ErrorCode expected_code = ErrorCode::inconclusive) {
     kill_process();
     Bytes intact(size_t{block_count} * block_size);
     get_file().read_bytes(uint64_t{start} * block_size, intact);
@@ -224,7 +224,7 @@ TEST_F(EndMarkerTest, BadMarkerAndZerosInTheSegmentThatItNamesDoNotCutTheLog) {
       damage_block(marker_offset, is_unreadable);
       ASSERT_NO_FATAL_FAILURE(
           expect_wait_during_zeros(header - 1, layout_.segment_block_count,
-                                   is_unreadable ? ErrorCode::io_error : ErrorCode::stale));
+                                   is_unreadable ? ErrorCode::io_error : ErrorCode::inconclusive));
       get_file().make_all_readable();
     }
   }
@@ -283,7 +283,7 @@ TEST_F(EndMarkerTest, ReadOfZerosDoesNotCutKnownRecords) {
     Bytes intact(size_t{block_count} * block_size);
     get_file().read_bytes(uint64_t{location} * block_size, intact);
     erase_blocks(location, block_count);
-    open().map_error([](const Error& error) { EXPECT_EQ(error.code, ErrorCode::stale); });
+    open().map_error([](const Error& error) { EXPECT_EQ(error.code, ErrorCode::inconclusive); });
     kill_process();
     get_file().write_pages(uint64_t{location} * block_size, intact, WriteMode::durable);
     expect_whole_log();

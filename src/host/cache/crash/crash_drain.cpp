@@ -118,7 +118,8 @@ class ShardDrain {
       const uint64_t sequence = welcome->last_write_sequence;
       if (sequence > record_.sent_sequence &&
           (sequence < first_drain_number || head_.drain_count == 1)) {
-        finish_drain(make_error(ErrorCode::stale, "the log ends at write {}, the primary at {}",
+        finish_drain(make_error(ErrorCode::inconclusive,
+                                "the log ends at write {}, the primary at {}",
                                 record_.sent_sequence, sequence));
         return;
       }

@@ -246,7 +246,7 @@ void StoreOpener::report_failure(const Error& cause) {
   } else if (cause.code == ErrorCode::unavailable) {
     report_fault(Fault::unavailable, cause.message,
                  "check store_path, and erase the store if another target serves every shard");
-  } else if (cause.code == ErrorCode::stale || cause.code == ErrorCode::io_error) {
+  } else if (cause.code == ErrorCode::inconclusive || cause.code == ErrorCode::io_error) {
     report_fault(Fault::unavailable, cause.message,
                  "it is read again until it opens. If the fault lasts, and an in-sync peer has "
                  "opened a store that is no old copy, stop this target, move this store aside, and "

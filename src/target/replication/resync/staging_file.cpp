@@ -147,7 +147,7 @@ Task<Status> resume_replacement(NodeContext context, ShardStore& store) {
     co_return copy.error().code == ErrorCode::not_found ? Status() : forward_error(copy);
   }
   if (copy->data_capacity > store.get_data_capacity()) {
-    co_return make_error(ErrorCode::stale, "{} belongs to a larger store",
+    co_return make_error(ErrorCode::inconclusive, "{} belongs to a larger store",
                          get_staging_path(context));
   }
   increment_counter<"replication.metadata_replacement_resumed">();

@@ -150,7 +150,7 @@ class LogReader {
     increment_counter<"store.corrupt_log">();
     // Segment headers that stay damaged are no read error, so the store can be replaced.
     const Status& read_status = log_segments_.read_status;
-    if (!read_status && (read_status.error().code != ErrorCode::stale ||
+    if (!read_status && (read_status.error().code != ErrorCode::inconclusive ||
                          !(co_await query_positions()).has_retried)) {
       co_return read_status;
     }
@@ -176,7 +176,7 @@ class LogReader {
         [this](Location start) { return unreadable_locations_.contains(start); });
     if (may_hide_batch && (has_unreadable_start || co_await has_damaged_header(cursor) ||
                            (is_started && has_unreadable_end(cursor, batch_end)))) {
-      co_return make_damage_error(cursor, ErrorCode::stale,
+      co_return make_damage_error(cursor, ErrorCode::inconclusive,
                                   zero_locations_.empty()
                                       ? "may have been acknowledged"
                                       : "may have been acknowledged: the log has sectors of zeros");
@@ -210,7 +210,7 @@ class LogReader {
         co_return tail_status;
       }
       if (!has_known_records(shard, known)) {
-        co_return make_damage_error(cursor, ErrorCode::stale,
+        co_return make_damage_error(cursor, ErrorCode::inconclusive,
                                     may_be_old_copy
                                         ? "has been durable, so its disk is stale or misreads it"
                                         : "has been durable");
@@ -709,10 +709,10 @@ Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblo
         const SegmentIndex segment = first + index / header_copy_count;
         for (LogSegments& group : groups) {
           group.unreadable_segments.push_back(segment);
-          group.read_status =
-              file.get_unreadable_block_count() > 0
-                  ? file.make_read_error()
-                  : make_error(ErrorCode::stale, "both headers of segment {} are damaged", segment);
+          group.read_status = file.get_unreadable_block_count() > 0
+                                  ? file.make_read_error()
+                                  : make_error(ErrorCode::inconclusive,
+                                               "both headers of segment {} are damaged", segment);
         }
       }
     }
