@@ -64,6 +64,17 @@ record for a whole batch, which changes the wire and store formats. That was not
 A third of a host's time in sequential transfers is copies, mostly to or from cache blocks that are not in the processor's cache.
 Sequential writes and imports use three times as much CPU time on the targets as on the host.
 
+That suggested the targets as the limit, which was wrong: a quarter or more of their time is polling. One writer waits for `host.writeback_window`, and
+with a larger one for the host's thread, which takes 1.4 ms for each MiB. Two runs of `sequential-writes` each, on a busy machine:
+
+| Window | 1 MiB | 2 MiB | 4 MiB | 8 MiB |
+|---|---|---|---|---|
+| MB/s | 557, 426 | 387, 576 | 641, 660 | 568, 583 |
+
+The default stays at 1 MiB, because every other disk of the shard commits behind the window: 4 MiB take 6 ms at that rate, which is twice the goal for a
+saved write. Striping one disk over the shards would not lift the host's limit, and cost the fleet 43% of its p99 in a prototype.
+An import and an export of 1 GiB in memory ran at 370 to 430 MiB/s, each with its second pass, which detects a changed source.
+
 ## Partial writes
 
 A write that covers part of an uncached block first reads that block. Two ways around the read were built in `d25a5f27`, and reverted.
