@@ -9,6 +9,7 @@ memory, or 6 GiB of each with --small, which only tests the procedure.
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -39,7 +40,8 @@ class ClusterSize:
 class Workload:
     name: str
     disk_prefix: str  # Workloads with one prefix share their prefilled disks.
-    has_reads: bool = False
+    # That of 256M holds a host's whole disk, and Ceph runs without a client cache.
+    cache_size: str = "256M"
 
 
 FULL_SIZE = ClusterSize(64, "16G", 8, 31744)
@@ -47,13 +49,10 @@ SMALL_SIZE = ClusterSize(2, "1G", 2, 4096)
 WORKLOADS = [
     Workload("saved-write", "single"),
     Workload("hot-blocks", "hot"),
-    Workload("read-mostly", "private", has_reads=True),
-    Workload("mixed", "private", has_reads=True),
+    Workload("mixed", "private"),
     Workload("flushed-writes", "private"),
+    Workload("read-mostly", "private", cache_size="4M"),
 ]
-# Rows that are compared with Ceph's result for the same workload.
-ONE_HOST = "one host"
-SMALL_CACHE = "4M cache"
 
 
 def run_command(*arguments: object, environment: dict[str, str] | None = None) -> None:
@@ -117,7 +116,7 @@ class Comparison:
                         "--state", self.directory / f"ceph-{workload.disk_prefix}.state"]
         else:
             program = "fencevol-bench"
-            options += ["--dir", self.fencevol_directory, "--hosts", int(system == ONE_HOST)]
+            options += ["--dir", self.fencevol_directory]
         run_command(PROGRAMS / program, "run", workload.name, *options)
         report = json.loads(report_path.read_text())
         self.reports[workload.name, system].append(report)
@@ -154,19 +153,12 @@ def print_row(system: str, reports: list[Any], ratio: float) -> None:
 
 
 def run_rounds(comparison: Comparison, round_count: int) -> None:
-    for _ in range(round_count):
-        for workload in WORKLOADS:
+    for cache_size, group in itertools.groupby(WORKLOADS, lambda workload: workload.cache_size):
+        comparison.start_fencevol(cache_size)
+        for workload in list(group) * round_count:
             comparison.run_workload(workload, "fencevol")
             comparison.run_workload(workload, "ceph")
-            if workload.name == "hot-blocks":
-                comparison.run_workload(workload, ONE_HOST)
-    # A cache of 256M holds a host's whole disk, and Ceph runs without a client cache.
-    comparison.stop_fencevol()
-    comparison.start_fencevol("4M")
-    for _ in range(round_count):
-        for workload in WORKLOADS:
-            if workload.has_reads:
-                comparison.run_workload(workload, SMALL_CACHE)
+        comparison.stop_fencevol()
 
 
 def main() -> None:
@@ -186,7 +178,7 @@ def main() -> None:
     with contextlib.ExitStack() as cleanup:
         comparison.directory.mkdir(parents=True)
         cleanup.callback(shutil.rmtree, comparison.directory)
-        comparison.start_fencevol("256M")
+        comparison.start_fencevol(WORKLOADS[0].cache_size)
         cleanup.callback(run_command, PROGRAMS / "fencevol", "cluster", "destroy", "--dir",
                          comparison.fencevol_directory)
         comparison.start_ceph()
