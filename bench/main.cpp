@@ -3,6 +3,7 @@
 
 #include "base/units.h"
 #include "bench/metadata/metadata_load.h"
+#include "bench/scenarios/fault_table.h"
 #include "bench/scenarios/scenarios.h"
 #include "bench/tool/disk_roofline.h"
 #include "bench/tool/flood.h"
@@ -254,9 +255,17 @@ void add_scenario_command(CLI::App& parent, const ScenarioDefinition& definition
   add_size_option(app, "--backlog", options.backlog_size, "Writes that one target lacks");
   add_seconds_option(app, "--outage", options.outage_length, "Until a failed node returns");
   add_seconds_option(app, "--timeout", options.timeout, "For each expected change of state");
+  app.add_option("--faults", options.fault_names, "Of fault-table: only these (default: all)")
+      ->take_all()
+      ->delimiter(',')
+      ->check(CLI::IsMember(list_fault_names()))
+      ->default_str("");
+  app.add_option("--scale", arguments->scale_divisor, "Divide disks and rates by this number")
+      ->check(count_range);
   add_workload_options(app, arguments->workload);
   app.callback([arguments, &definition] {
-    run_scenario(definition, arguments->session, check_workload(arguments->workload),
+    run_scenario(definition, arguments->session,
+                 check_workload(divide_workload(arguments->workload, arguments->scale_divisor)),
                  arguments->scenario);
   });
 }

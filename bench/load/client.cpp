@@ -99,6 +99,11 @@ void Client::on_open(VerifiedConnection& connection, uint64_t export_size) {
   std::exchange(on_open_, nullptr)();
 }
 
+void Client::on_reconnect() {
+  has_reconnected_ = true;
+  send_queued_operations(context_.loop.get_time());
+}
+
 void Client::schedule_access(Command command, TimePoint scheduled_time) {
   const std::optional<SectorRange> range =
       pattern_->draw_range(context_.random, command, scheduled_time - context_.load_start_time);
@@ -177,7 +182,7 @@ void Client::submit_operation(const Operation& operation, TimePoint now) {
 bool Client::can_send() const {
   const bool is_serving = state_ == State::running || state_ == State::opening_destination ||
                           state_ == State::resuming || state_ == State::recovering;
-  return is_serving &&
+  return is_serving && connection_->is_open() &&
          connection_->get_in_flight_count() + blocked_writes_.size() <
              std::max(max_in_flight_count, context_.workload.depth) &&
          connection_->get_in_flight_bytes() < max_in_flight_bytes;
@@ -267,9 +272,13 @@ void Client::complete_load_operation(const Operation& operation, TimePoint send_
 }
 
 void Client::record_latency(LatencyClass latency_class, Duration latency) {
-  context_.statistics.get_histogram(was_restarted_ ? LatencyClass::restarted_client : latency_class)
-      .record_value(latency);
-  if (latency_class == LatencyClass::private_saved_write && !options_.is_busy && !was_restarted_) {
+  if (was_restarted_) {
+    latency_class = LatencyClass::restarted_client;
+  } else if (context_.interrupted_host_index == host_index_) {
+    latency_class = LatencyClass::interrupted_client;
+  }
+  context_.statistics.get_histogram(latency_class).record_value(latency);
+  if (latency_class == LatencyClass::private_saved_write && !options_.is_busy) {
     context_.statistics.get_histogram(LatencyClass::non_busy_saved_write).record_value(latency);
   }
 }
@@ -378,7 +387,7 @@ void Client::restart_on(uint32_t host_index, Callback<> done) {
                run_batch(
                    make_operations(Command::read, model_.begin_recovery(std::move(unanswered))),
                    recovery_depth, [this, done = std::move(done)]() mutable {
-                     model_.complete_recovery();
+                     has_lost_write_ = model_.complete_recovery();
                      state_ = State::running;
                      start_closed_loop();
                      done();
@@ -388,6 +397,10 @@ void Client::restart_on(uint32_t host_index, Callback<> done) {
 
 void Client::on_failure(VerifiedConnection& connection, VerifiedConnection::FailureKind kind,
                         const std::string& message) {
+  if (kind == VerifiedConnection::FailureKind::disconnect && context_.should_reconnect &&
+      state_ == State::running) {
+    return connection.schedule_reconnect();
+  }
   const bool is_wrong_answer = kind == VerifiedConnection::FailureKind::wrong_answer;
   if (is_host_loss_expected_ && !is_wrong_answer && context_.has_host_loss_begun) {
     state_ = State::host_lost;
@@ -404,8 +417,7 @@ void Client::report_failure(std::string_view kind, std::string_view message, uin
 }
 
 bool Client::is_idle() const {
-  return state_ == State::running && queue_.empty() && connection_->get_in_flight_count() == 0 &&
-         running_detach_count_ == 0;
+  return is_running() && queue_.empty() && connection_->get_in_flight_count() == 0;
 }
 
 std::optional<TimePoint> Client::find_oldest_send_time() const {

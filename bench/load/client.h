@@ -26,6 +26,9 @@ struct ClientContext {
   bool is_load_running = false;
   TimePoint load_start_time;
   bool has_host_loss_begun = false;
+  std::optional<uint32_t> interrupted_host_index;  // Its clients have a latency class of their own.
+  bool should_reconnect = false;                   // Otherwise a disconnect is an I/O error.
+  bool are_migrations_suspended = false;
   size_t queued_count = 0;  // Operations that wait to be sent, over all clients.
 };
 
@@ -46,6 +49,12 @@ class Client final : private VerifiedConnection::Handler {
 
   uint32_t get_host_index() const { return host_index_; }
   const ClientOptions& get_options() const { return options_; }
+  bool is_running() const { return state_ == State::running && running_detach_count_ == 0; }
+  bool has_lost_host() const { return state_ == State::host_lost; }
+  // These three describe the time since end_fault().
+  bool has_reconnected() const { return has_reconnected_ && connection_->is_open(); }
+  bool was_restarted() const { return was_restarted_; }
+  bool has_lost_write() const { return has_lost_write_; }
   bool can_migrate() const {
     return state_ == State::running && !is_host_loss_expected_ && !batch_;
   }
@@ -75,6 +84,9 @@ class Client final : private VerifiedConnection::Handler {
   // loss of the previous host may have changed. Arrivals until `done` are skipped.
   void restart_on(uint32_t host_index, Callback<> done);
 
+  // From now on, the requests count in their own latency classes again.
+  void end_fault() { has_reconnected_ = was_restarted_ = has_lost_write_ = false; }
+
   bool is_idle() const;
   std::optional<TimePoint> find_oldest_send_time() const;
   void report_failure(std::string_view kind, std::string_view message, uint32_t host_index);
@@ -101,6 +113,7 @@ class Client final : private VerifiedConnection::Handler {
   };
 
   void on_open(VerifiedConnection& connection, uint64_t export_size) override;
+  void on_reconnect() override;
   void on_complete(const Operation& operation, TimePoint send_time, bool is_cold) override;
   void on_failure(VerifiedConnection& connection, VerifiedConnection::FailureKind kind,
                   const std::string& message) override;
@@ -133,7 +146,9 @@ class Client final : private VerifiedConnection::Handler {
   State state_ = State::opening;
   uint32_t host_index_;
   bool is_host_loss_expected_ = false;
+  bool has_reconnected_ = false;
   bool was_restarted_ = false;
+  bool has_lost_write_ = false;
 
   std::unique_ptr<VerifiedConnection> connection_;
   std::unique_ptr<VerifiedConnection> destination_;

@@ -219,16 +219,21 @@ void Fleet::set_rate_factor(double factor) {
 
 void Fleet::stop_load() {
   run_on_workers([](Worker& worker) { worker.stop_load(); });
-  const auto are_all_idle = [this] {
-    std::atomic<bool> result = true;
-    run_on_workers([&result](Worker& worker) {
-      if (!std::ranges::all_of(worker.list_clients(), &Client::is_idle)) {
-        result = false;
-      }
-    });
-    return result.load();
-  };
-  wait_until(are_all_idle, Duration::max(), client_poll_interval);
+  wait_for_all_clients(&Client::is_idle);
+}
+
+size_t Fleet::count_clients(const std::function<bool(const Client&)>& is_counted) {
+  std::atomic<size_t> count = 0;
+  run_on_workers([&](Worker& worker) {
+    count += std::ranges::count_if(worker.list_clients(),
+                                   [&](const Client* client) { return is_counted(*client); });
+  });
+  return count;
+}
+
+void Fleet::wait_for_all_clients(const std::function<bool(const Client&)>& condition) {
+  wait_until([&] { return count_clients(std::not_fn(condition)) == 0; }, Duration::max(),
+             client_poll_interval);
 }
 
 Statistics Fleet::take_statistics() {
@@ -297,15 +302,50 @@ void Fleet::begin_host_loss() {
 }
 
 Fleet::PendingCount Fleet::restart_clients(uint32_t lost_host_index) {
+  return restart_selected_clients([lost_host_index](const Client& client) {
+    return client.get_host_index() == lost_host_index;
+  });
+}
+
+Fleet::PendingCount Fleet::restart_failed_clients() {
+  return restart_selected_clients(&Client::has_lost_host);
+}
+
+Fleet::PendingCount Fleet::restart_selected_clients(
+    const std::function<bool(const Client&)>& is_selected) {
   PendingCount pending = make_pending_count();
   run_on_workers([&](Worker& worker) {
     for (Client* client : worker.list_clients()) {
-      if (client->get_host_index() == lost_host_index) {
-        client->restart_on(worker.draw_destination(lost_host_index).value(), add_pending(pending));
+      if (is_selected(*client)) {
+        client->restart_on(worker.draw_destination(client->get_host_index()).value(),
+                           add_pending(pending));
       }
     }
   });
   return pending;
+}
+
+void Fleet::begin_reconnects(std::optional<uint32_t> interrupted_host_index) {
+  run_on_workers([interrupted_host_index](Worker& worker) {
+    worker.get_context().should_reconnect = true;
+    worker.get_context().interrupted_host_index = interrupted_host_index;
+  });
+}
+
+void Fleet::suspend_migrations() {
+  run_on_workers([](Worker& worker) { worker.get_context().are_migrations_suspended = true; });
+  wait_for_all_clients(&Client::is_running);
+}
+
+void Fleet::end_fault() {
+  run_on_workers([](Worker& worker) {
+    ClientContext& context = worker.get_context();
+    context.has_host_loss_begun = false;
+    context.should_reconnect = false;
+    context.are_migrations_suspended = false;
+    context.interrupted_host_index.reset();
+    std::ranges::for_each(worker.list_clients(), &Client::end_fault);
+  });
 }
 
 }  // namespace fencevol::bench

@@ -81,10 +81,22 @@ class Fleet {
   void expect_host_loss(uint32_t host_index);
   void begin_host_loss();
   PendingCount restart_clients(uint32_t lost_host_index);
+  // Restarts only the clients that have seen an error.
+  PendingCount restart_failed_clients();
+  // From now on a client reconnects after a disconnect, and resends its unanswered requests.
+  void begin_reconnects(std::optional<uint32_t> interrupted_host_index);
+  // Returns once no migration runs.
+  void suspend_migrations();
+  // Reverts begin_host_loss(), begin_reconnects() and suspend_migrations().
+  void end_fault();
+  // `is_counted` runs on the threads of the clients.
+  size_t count_clients(const std::function<bool(const Client&)>& is_counted);
 
  private:
   // Runs `action` on all workers concurrently and waits until it has returned everywhere.
   void run_on_workers(const std::function<void(Worker&)>& action);
+  PendingCount restart_selected_clients(const std::function<bool(const Client&)>& is_selected);
+  void wait_for_all_clients(const std::function<bool(const Client&)>& condition);
   void sweep_private_disks(Command command, uint32_t disk_count);
   void sweep_shared_disk(Command command);
 

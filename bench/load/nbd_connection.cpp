@@ -148,8 +148,10 @@ Result<size_t> NbdConnection::parse_option_reply(ByteView data) {
   }
   const ByteView payload = data.subspan(sizeof(header), header.length);
   if ((header.type & nbd::reply_error_bit) != 0) {
-    return make_error(ErrorCode::unavailable, "NBD_OPT_GO failed with {:#x}: {}",
-                      header.type.value(), std::string(payload.begin(), payload.end()));
+    return make_error(
+        header.type == nbd::reply_error_policy ? ErrorCode::stale : ErrorCode::unavailable,
+        "NBD_OPT_GO failed with {:#x}: {}", header.type.value(),
+        std::string(payload.begin(), payload.end()));
   }
   if (header.type == nbd::reply_info && payload.size() == sizeof(nbd::ExportInfo)) {
     const auto information = nbd::load_structure<nbd::ExportInfo>(payload);

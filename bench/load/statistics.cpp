@@ -38,9 +38,10 @@ Histogram Statistics::merge_saved_writes() const {
 
 Duration Statistics::find_longest_stall() const {
   using enum LatencyClass;
-  return std::max(
-      {find_longest_private_stall(), oldest_request_age,
-       merge_classes({shared_read, shared_write, shared_saved_write, restarted_client}).get_max()});
+  return std::max({find_longest_private_stall(), oldest_request_age,
+                   merge_classes({shared_read, shared_write, shared_saved_write, restarted_client,
+                                  interrupted_client})
+                       .get_max()});
 }
 
 Duration Statistics::find_longest_private_stall() const {

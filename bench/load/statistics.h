@@ -22,6 +22,7 @@ enum class LatencyClass : uint8_t {
   shared_saved_write,
   flush,
   restarted_client,
+  interrupted_client,
   migration_pause,
   evacuation_pause,
   boot_open,
@@ -31,7 +32,7 @@ enum class LatencyClass : uint8_t {
 inline constexpr auto latency_class_names = std::to_array<std::string_view>(
     {"read", "cold_read", "write", "first_write", "private_saved_write", "non_busy_saved_write",
      "shared_read", "shared_write", "shared_saved_write", "flush", "restarted_client",
-     "migration_pause", "evacuation_pause", "boot_open", "scheduling_lag"});
+     "interrupted_client", "migration_pause", "evacuation_pause", "boot_open", "scheduling_lag"});
 
 struct Statistics {
   Histogram& get_histogram(LatencyClass latency_class) {

@@ -3,6 +3,9 @@
 namespace fencevol::bench {
 namespace {
 
+// QEMU pauses for at least 1 s, which would hide the host's own outage.
+constexpr Duration reconnect_interval = 10ms;
+
 std::string describe_access(const Access& access) {
   if (access.command == Command::flush) {
     return "flush";
@@ -24,13 +27,29 @@ std::vector<Operation> make_operations(Command command, const std::vector<Sector
 }
 
 VerifiedConnection::VerifiedConnection(EventLoop& loop, uint32_t host_index,
-                                       const std::string& socket_path, const std::string& disk_name,
+                                       std::string socket_path, std::string disk_name,
                                        DiskModel& model, VerifiedConnection::Handler& handler)
-    : host_index_(host_index),
+    : loop_(loop),
+      host_index_(host_index),
+      socket_path_(std::move(socket_path)),
+      disk_name_(std::move(disk_name)),
       model_(model),
       handler_(handler),
-      connection_(open_block_connection(loop, socket_path, disk_name, *this)),
-      handshake_start_time_(loop.get_time()) {}
+      handshake_start_time_(loop.get_time()) {
+  open_connection();
+}
+
+void VerifiedConnection::open_connection() {
+  connection_ = open_block_connection(loop_, socket_path_, disk_name_, *this);
+}
+
+void VerifiedConnection::schedule_reconnect() {
+  handshake_start_time_ = handshake_start_time_.value_or(loop_.get_time());
+  if (!reconnect_timer_) {
+    reconnect_timer_ = loop_.create_timer([this] { open_connection(); });
+  }
+  reconnect_timer_->start(reconnect_interval);
+}
 
 std::optional<TimePoint> VerifiedConnection::find_oldest_send_time() const {
   std::optional<TimePoint> oldest = handshake_start_time_;
@@ -42,14 +61,31 @@ std::optional<TimePoint> VerifiedConnection::find_oldest_send_time() const {
   return oldest;
 }
 
-void VerifiedConnection::send_operation(const Operation& operation, TimePoint now) {
+std::pair<VerifiedConnection::Request&, MutableByteView> VerifiedConnection::send_request(
+    const Operation& operation) {
   const auto [slot, payload] = operation.is_fua
                                    ? connection_->send_fua_write(operation.range)
                                    : connection_->send_request(operation.command, operation.range);
   if (slot >= requests_.size()) {
     requests_.resize(slot + 1);
   }
-  Request& request = requests_[slot];
+  return {requests_[slot], payload};
+}
+
+void VerifiedConnection::resend_requests() {
+  for (Request& unanswered : std::exchange(requests_, {})) {
+    if (unanswered.is_in_flight) {
+      const auto [request, payload] = send_request(unanswered.operation);
+      request = std::move(unanswered);
+      if (request.access.command == Command::write) {
+        model_.generate_payload(request.access, payload);
+      }
+    }
+  }
+}
+
+void VerifiedConnection::send_operation(const Operation& operation, TimePoint now) {
+  const auto [request, payload] = send_request(operation);
   request.is_in_flight = true;
   request.operation = operation;
   request.send_time = now;
@@ -69,6 +105,7 @@ void VerifiedConnection::send_operation(const Operation& operation, TimePoint no
 }
 
 std::vector<Access> VerifiedConnection::close() {
+  reconnect_timer_.reset();
   connection_->close();
   std::vector<Access> unanswered;
   for (Request& request : requests_) {
@@ -81,7 +118,12 @@ std::vector<Access> VerifiedConnection::close() {
 
 void VerifiedConnection::on_open(uint64_t export_size) {
   handshake_start_time_.reset();
-  handler_.on_open(*this, export_size);
+  if (reconnect_timer_) {
+    resend_requests();
+    handler_.on_reconnect();
+  } else {
+    handler_.on_open(*this, export_size);
+  }
 }
 
 void VerifiedConnection::on_reply(BlockConnection::Slot slot, uint32_t error, ByteView data) {
@@ -104,7 +146,9 @@ void VerifiedConnection::on_reply(BlockConnection::Slot slot, uint32_t error, By
 }
 
 void VerifiedConnection::on_disconnect(const Error& error) {
-  handler_.on_failure(*this, FailureKind::io_error, "connection failed: " + error.message);
+  handler_.on_failure(
+      *this, error.code == ErrorCode::stale ? FailureKind::io_error : FailureKind::disconnect,
+      "connection failed: " + error.message);
 }
 
 Status VerifiedConnection::complete_access(Access& access, ByteView data) {

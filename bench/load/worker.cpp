@@ -203,7 +203,7 @@ void Worker::migrate_next_disk(PrivateDisk& drawn_disk) {
 
 void Worker::migrate_disk(PrivateDisk& disk, LatencyClass pause_class) {
   const std::optional<uint32_t> destination = draw_destination(disk.client.get_host_index());
-  if (destination && disk.client.can_migrate()) {
+  if (destination && disk.client.can_migrate() && !context_.are_migrations_suspended) {
     disk.client.migrate_to(*destination, disk.pattern->get_hottest_block(), pause_class);
   }
 }

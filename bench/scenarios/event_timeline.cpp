@@ -37,6 +37,14 @@ Json EventTimeline::fetch_events() const {
   return events;
 }
 
+Duration find_last_event_delay(const Json& events, const std::string& kind, Duration start_time) {
+  Duration time = start_time;
+  for (const Json& event : events) {
+    time = event.at("kind") == kind ? std::max(time, get_event_time(event)) : time;
+  }
+  return time - start_time;
+}
+
 Duration get_event_time(const Json& event) {
   return Duration(std::llround(event.at("seconds").get<double>() * 1e9));
 }

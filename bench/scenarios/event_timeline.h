@@ -24,5 +24,7 @@ class EventTimeline {
 };
 
 Duration get_event_time(const Json& event);
+// Returns the time from `start_time` until the last event of `kind`, or zero if none follows it.
+Duration find_last_event_delay(const Json& events, const std::string& kind, Duration start_time);
 
 }  // namespace fencevol::bench

@@ -8,13 +8,9 @@
 namespace fencevol::bench {
 namespace {
 
-// host-0 carries a busy disk whatever the size of the fleet, so its loss is the worst case.
-constexpr uint32_t lost_host_index = 0;
 const std::string lost_host = "host-0";
 const std::string auxiliary_disk_suffix = "auxiliary";
 
-constexpr double unrelated_stall_target_ms = 50;
-constexpr double takeover_target_ms = 2000;
 constexpr uint64_t first_writes_per_step = 250;
 // A journal far above the required length may be half full, and its checkpoint under way.
 constexpr uint64_t max_excess_transaction_count = 4000;
@@ -32,16 +28,6 @@ uint64_t count_auxiliary_extents(const ScenarioOptions& options) {
 
 void flush_disk(ScenarioRun& run) {
   run.fleet.wait_for_clients(run.start_batch(0, {{.command = Command::flush}}, 1));
-}
-
-// A lock record covers one extent at most, so one block in each extent makes one record each.
-void acquire_locks(ScenarioRun& run) {
-  run.fleet.wait_for_clients(
-      run.start_batch(0,
-                      make_strided_operations(Command::write, 0, run.options.lock_count,
-                                              bytes_per_block, extent_size),
-                      64));
-  flush_disk(run);
 }
 
 // Each first write is a transaction. Returns the status that shows the precondition of S2. The
@@ -137,28 +123,7 @@ void run_host_loss(ScenarioRun& run, bool is_killed) {
   run.session.add_finding({"lock_count", host.at("lock_count")});
 
   run.recorder.begin_phase("fault", true);
-  run.fleet.begin_host_loss();
-  const TimePoint fault_time = run.fleet.get_time();
-  const auto add_takeover_time = [&](const char* name) {
-    run.session.add_finding(
-        {name, to_milliseconds(run.fleet.get_time() - fault_time), takeover_target_ms});
-  };
-  const Duration signal_time = is_killed ? run.kill_node(lost_host) : run.pause_node(lost_host);
-  run.fleet.wait_for_clients(run.fleet.restart_clients(lost_host_index));
-  add_takeover_time("disks_usable_ms");
-  const uint64_t stride = divide_round_up(options.lock_count, sampled_lock_count);
-  run.fleet.wait_for_clients(
-      run.start_batch(0,
-                      make_strided_operations(Command::write, 0, options.lock_count / stride,
-                                              bytes_per_block, stride * extent_size),
-                      64));
-  add_takeover_time("locks_usable_ms");
-  // The rest of the locks is freed in the background, which must stall nobody either.
-  run.fleet.wait_for_duration(options.outage_length);
-  const Phase fault = run.recorder.end_phase();
-  run.session.add_finding({"unrelated_stall_ms",
-                           to_milliseconds(fault.statistics.find_longest_private_stall()),
-                           unrelated_stall_target_ms});
+  const Duration signal_time = measure_host_loss(run, lost_host_index, is_killed);
 
   run.recorder.begin_phase("rejoin", true);
   const uint64_t replayed_count = check_event_order(run.events.fetch_events(), signal_time);
@@ -179,6 +144,50 @@ uint64_t count_dirty_extents(const ScenarioOptions& options) {
 }
 
 }  // namespace
+
+std::string get_host_name(uint32_t host_index) {
+  return fmt::format("host-{}", host_index);
+}
+
+// A lock record covers one extent at most, so one block in each extent makes one record each.
+void acquire_locks(ScenarioRun& run) {
+  run.fleet.wait_for_clients(
+      run.start_batch(0,
+                      make_strided_operations(Command::write, 0, run.options.lock_count,
+                                              bytes_per_block, extent_size),
+                      64));
+  flush_disk(run);
+}
+
+Duration measure_host_loss(ScenarioRun& run, uint32_t host_index, bool is_killed) {
+  const ScenarioOptions& options = run.options;
+  run.fleet.begin_host_loss();
+  const TimePoint fault_time = run.fleet.get_time();
+  const auto add_takeover_time = [&](const char* name) {
+    run.session.add_finding(
+        {name, to_milliseconds(run.fleet.get_time() - fault_time), takeover_target_ms});
+  };
+  const std::string host_name = get_host_name(host_index);
+  const Duration signal_time = is_killed ? run.kill_node(host_name) : run.pause_node(host_name);
+  run.fleet.wait_for_clients(run.fleet.restart_clients(host_index));
+  add_takeover_time("disks_usable_ms");
+  if (host_index == lost_host_index) {
+    const uint64_t stride = divide_round_up(options.lock_count, sampled_lock_count);
+    run.fleet.wait_for_clients(
+        run.start_batch(0,
+                        make_strided_operations(Command::write, 0, options.lock_count / stride,
+                                                bytes_per_block, stride * extent_size),
+                        64));
+    add_takeover_time("locks_usable_ms");
+  }
+  // The rest of the locks is freed in the background, which must stall nobody either.
+  run.fleet.wait_for_duration(options.outage_length);
+  const Phase fault = run.recorder.end_phase();
+  run.session.add_finding({"unrelated_stall_ms",
+                           to_milliseconds(fault.statistics.find_longest_private_stall()),
+                           unrelated_stall_target_ms});
+  return signal_time;
+}
 
 ScenarioPlan make_host_loss_plan(const ScenarioOptions& options, uint32_t /*host_count*/) {
   return {.settings = {lost_host + ":host.dirty_timeout=1h",

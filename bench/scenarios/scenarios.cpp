@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "bench/scenarios/fault_table.h"
 #include "bench/scenarios/host_scenarios.h"
 #include "bench/scenarios/target_scenarios.h"
 
@@ -108,6 +109,8 @@ const std::vector<ScenarioDefinition>& get_scenarios() {
        make_empty_plan, run_target_drained},
       {"resync", "Latency and copied bytes while a target catches up", make_empty_plan, run_resync},
       {"monitor-killed", "SIGKILL of the monitors' leader", make_empty_plan, run_monitor_killed},
+      {"fault-table", "Faults of hosts and targets, and maintenance, in turn on one cluster",
+       make_fault_table_plan, run_fault_table},
   };
   return scenarios;
 }
@@ -241,14 +244,19 @@ void ScenarioRun::resume_node(const std::string& node_name) {
   events.record_action("resume", node_name);
 }
 
-void ScenarioRun::start_node(const std::string& node_name) {
+void ScenarioRun::start_node(const std::string& node_name,
+                             const std::vector<std::string>& environment) {
   events.record_action("start", node_name);
-  cluster.start_node(node_name);
+  cluster.start_node(node_name, environment);
 }
 
 Fleet::PendingCount ScenarioRun::start_batch(uint32_t index, std::vector<Operation> operations,
                                              uint32_t depth) {
   return fleet.start_batch(first_auxiliary_index_ + index, std::move(operations), depth);
+}
+
+double compute_saved_write_p99_ms(const Phase& phase) {
+  return to_milliseconds(phase.statistics.merge_saved_writes().compute_percentile(99));
 }
 
 const Json& get_node_status(const Json& status, const char* list_name,

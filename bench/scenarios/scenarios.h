@@ -20,6 +20,7 @@ struct ScenarioOptions {
   uint64_t backlog_size = gibibyte;
   Duration outage_length = 5s;
   Duration timeout = 120s;
+  std::vector<std::string> fault_names;  // Empty: all.
 };
 
 // What a scenario's script works with. Every wait throws CheckError after `timeout`.
@@ -47,7 +48,7 @@ class ScenarioRun {
   Duration kill_node(const std::string& node_name);  // Returns once the process has exited.
   Duration pause_node(const std::string& node_name);
   void resume_node(const std::string& node_name);
-  void start_node(const std::string& node_name);
+  void start_node(const std::string& node_name, const std::vector<std::string>& environment = {});
 
   // `index` counts the scenario's auxiliary disks.
   Fleet::PendingCount start_batch(uint32_t index, std::vector<Operation> operations,
@@ -86,6 +87,8 @@ const std::vector<ScenarioDefinition>& get_scenarios();
 
 void run_scenario(const ScenarioDefinition& definition, SessionOptions session_options,
                   const Workload& workload, const ScenarioOptions& options);
+
+double compute_saved_write_p99_ms(const Phase& phase);
 
 // Returns the element of `status[list_name]` with the name `node_name`.
 const Json& get_node_status(const Json& status, const char* list_name,

@@ -9,14 +9,13 @@
 namespace fencevol::bench {
 namespace {
 
-// target-0 is also the primary of the metadata shard.
-const std::string failing_target = "target-0";
 const std::string other_target = "target-1";
 
-constexpr double killed_stall_target_ms = 500;
-constexpr double silent_stall_target_ms = 1200;
+constexpr double killed_stall_target_ms = 100;
+constexpr double silent_stall_target_ms = 800;
 constexpr double drain_stall_target_ms = 100;
-constexpr double resync_saved_write_target_ms = 5;
+constexpr double resync_stall_target_ms = 100;
+constexpr double resync_latency_factor_target = 2;
 constexpr double resync_copy_factor_target = 2;
 // Enough disks that every data shard is the home of some.
 constexpr uint32_t backlog_disk_count = 32;
@@ -32,20 +31,10 @@ bool is_in_any_shard(const Json& status, const std::string& target_name) {
   });
 }
 
-void wait_for_exclusion(ScenarioRun& run, const std::string& target_name) {
-  run.wait_for_status(target_name + " to leave every shard", [&target_name](const Json& status) {
-    return !is_in_any_shard(status, target_name);
-  });
-}
-
 void add_stall_finding(ScenarioRun& run, double target_ms) {
   const Phase phase = run.recorder.end_phase();
   run.session.add_finding(
       {"longest_stall_ms", to_milliseconds(phase.statistics.find_longest_stall()), target_ms});
-}
-
-double compute_saved_write_p99_ms(const Phase& phase) {
-  return to_milliseconds(phase.statistics.merge_saved_writes().compute_percentile(99));
 }
 
 // Measures the phase "rejoin", which has begun, and completes the scenario.
@@ -73,22 +62,14 @@ void prepare_target_fault(ScenarioRun& run) {
 void add_failover_step_findings(ScenarioRun& run, Duration fault_time) {
   const Json events = run.events.fetch_events();
   for (const std::string kind : {"failover", "serving", "reclaimed"}) {
-    Duration last_time = fault_time;
-    for (const Json& event : events) {
-      last_time = event.at("kind") == kind ? std::max(last_time, get_event_time(event)) : last_time;
-    }
-    run.session.add_finding({kind + "_after_ms", to_milliseconds(last_time - fault_time)});
+    run.session.add_finding(
+        {kind + "_after_ms", to_milliseconds(find_last_event_delay(events, kind, fault_time))});
   }
 }
 
 void run_target_failure(ScenarioRun& run, bool is_killed) {
   prepare_target_fault(run);
-  const Duration fault_time =
-      is_killed ? run.kill_node(failing_target) : run.pause_node(failing_target);
-  wait_for_exclusion(run, failing_target);
-  run.fleet.wait_for_duration(run.options.outage_length);
-  add_failover_step_findings(run, fault_time);
-  add_stall_finding(run, is_killed ? killed_stall_target_ms : silent_stall_target_ms);
+  measure_target_failure(run, is_killed);
 
   run.recorder.begin_phase("rejoin", true);
   is_killed ? run.start_node(failing_target) : run.resume_node(failing_target);
@@ -154,6 +135,30 @@ uint64_t compute_primary_ahead_write_size(const ScenarioOptions& options) {
 }
 
 }  // namespace
+
+void wait_for_exclusion(ScenarioRun& run, const std::string& target_name) {
+  run.wait_for_status(target_name + " to leave every shard", [&target_name](const Json& status) {
+    return !is_in_any_shard(status, target_name);
+  });
+}
+
+void measure_target_failure(ScenarioRun& run, bool is_killed) {
+  const Duration fault_time =
+      is_killed ? run.kill_node(failing_target) : run.pause_node(failing_target);
+  wait_for_exclusion(run, failing_target);
+  run.fleet.wait_for_duration(run.options.outage_length);
+  add_failover_step_findings(run, fault_time);
+  add_stall_finding(run, is_killed ? killed_stall_target_ms : silent_stall_target_ms);
+}
+
+void add_resync_findings(ScenarioRun& run, const Phase& baseline, const Phase& resync) {
+  run.session.add_finding({"resync_ms", to_milliseconds(resync.length)});
+  run.session.add_finding({"saved_write_p99_ms", compute_saved_write_p99_ms(resync),
+                           resync_latency_factor_target * compute_saved_write_p99_ms(baseline)});
+  run.session.add_finding({"resync_stall_ms",
+                           to_milliseconds(resync.statistics.find_longest_stall()),
+                           resync_stall_target_ms});
+}
 
 ScenarioPlan make_primary_ahead_plan(const ScenarioOptions& options, uint32_t host_count) {
   std::vector<DiskState> disks =
@@ -304,11 +309,9 @@ void run_resync(ScenarioRun& run) {
     changed_bytes += static_cast<double>(
         disk.model.count_blocks_written_since(versions_at_fault[disk.index]) * bytes_per_block);
   });
-  run.session.add_finding({"resync_ms", to_milliseconds(resync.length)});
   run.session.add_finding({"baseline_saved_write_p99_ms", compute_saved_write_p99_ms(baseline)});
   run.session.add_finding({"degraded_saved_write_p99_ms", compute_saved_write_p99_ms(degraded)});
-  run.session.add_finding(
-      {"saved_write_p99_ms", compute_saved_write_p99_ms(resync), resync_saved_write_target_ms});
+  add_resync_findings(run, baseline, resync);
   run.session.add_finding({"changed_bytes", changed_bytes});
   run.session.add_finding({"copied_bytes", static_cast<double>(copied_bytes),
                            resync_copy_factor_target * changed_bytes});

@@ -2,12 +2,23 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "base/config_document.h"
 #include "base/posix.h"
 #include "bench/load/failure_log.h"
 
 namespace fencevol::bench {
 namespace {
+
+constexpr const char* key_file_name = "cluster.key";
+
+std::string get_value(Result<std::string> result) {
+  if (!result) {
+    throw SetupError("{}", result.error().message);
+  }
+  return std::move(*result);
+}
 
 // The value of FENCEVOL_PROGRAM, the `fencevol` beside this program, or else the one in PATH.
 std::string find_fencevol() {
@@ -68,6 +79,10 @@ void ClusterCommands::create_disks(const std::vector<std::string>& names, uint64
 
 void ClusterCommands::set_target_drained(const std::string& target_name, bool is_drained) const {
   run_successfully(make_command({"target", is_drained ? "drain" : "undrain", target_name}));
+}
+
+void ClusterCommands::finalize_upgrade() const {
+  run_successfully(make_command({"upgrade", "finalize"}));
 }
 
 Json ClusterCommands::fetch_status() const {
@@ -132,8 +147,38 @@ void LocalCluster::stop_cluster() const {
   run_successfully({find_fencevol(), "cluster", "down", "--dir", directory_});
 }
 
-void LocalCluster::start_node(const std::string& node_name) const {
-  run_successfully({find_fencevol(), "cluster", "start", "--dir", directory_, node_name});
+void LocalCluster::restart_cluster() const {
+  run_successfully({find_fencevol(), "cluster", "restart", "--dir", directory_});
+}
+
+void LocalCluster::start_node(const std::string& node_name,
+                              const std::vector<std::string>& environment) const {
+  run_successfully(
+      concatenate(concatenate({"env"}, environment),
+                  {find_fencevol(), "cluster", "start", "--dir", directory_, node_name}));
+}
+
+void LocalCluster::stop_node(const std::string& node_name) const {
+  run_successfully({find_fencevol(), "cluster", "stop", "--dir", directory_, node_name});
+}
+
+std::string LocalCluster::read_key() const {
+  return get_value(read_text_file(directory_ / key_file_name));
+}
+
+// The file keeps its mode.
+void LocalCluster::write_keys(const std::string& text) const {
+  if (!(std::ofstream(directory_ / key_file_name) << text << std::flush)) {
+    throw SetupError("cannot write {}", (directory_ / key_file_name).string());
+  }
+}
+
+std::string LocalCluster::generate_key() const {
+  const std::filesystem::path path = directory_ / "bench.key";
+  run_successfully({find_fencevol(), "key", "generate", path});
+  std::string key = get_value(read_text_file(path));
+  std::filesystem::remove(path);
+  return key;
 }
 
 }  // namespace fencevol::bench

@@ -23,6 +23,8 @@ class ClusterCommands {
                     std::optional<uint32_t> pair_index) const;
   void set_target_drained(const std::string& target_name, bool is_drained) const;
 
+  void finalize_upgrade() const;
+
   Json fetch_status() const;
   Json fetch_events() const;
   // Returns the sum over all targets of a counter of `fencevol statistics`.
@@ -51,7 +53,16 @@ class LocalCluster : public ClusterCommands {
   // `arguments` are options of `fencevol cluster up`.
   void start_cluster(const std::vector<std::string>& arguments) const;
   void stop_cluster() const;
-  void start_node(const std::string& node_name) const;
+  // Restarts every node in turn.
+  void restart_cluster() const;
+  // `environment` has further variables of the node, as NAME=VALUE.
+  void start_node(const std::string& node_name,
+                  const std::vector<std::string>& environment = {}) const;
+  void stop_node(const std::string& node_name) const;
+
+  std::string read_key() const;
+  void write_keys(const std::string& text) const;
+  std::string generate_key() const;
 
  private:
   std::filesystem::path directory_;

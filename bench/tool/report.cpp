@@ -168,7 +168,7 @@ void print_report(const Json& report) {
                disk["bytes_per_second"].get<double>() / 1e6);
   }
   for (const auto& [name, finding] : report["findings"].items()) {
-    fmt::print("{:<32}{:>16.1f}", name, finding["value"].get<double>());
+    fmt::print("{:<48}{:>16.1f}", name, finding["value"].get<double>());
     if (finding.contains("target")) {
       fmt::print("  target {:.0f}: {}", finding["target"].get<double>(),
                  finding["is_met"].get<bool>() ? "met" : "MISSED");

@@ -234,7 +234,7 @@ void Session::start_load_and_warm_up() {
 }
 
 void Session::add_finding(const Finding& finding) {
-  report_["findings"][finding.name] = describe_finding(finding);
+  report_["findings"][finding_prefix_ + finding.name] = describe_finding(finding);
 }
 
 void Session::finish_load() {

@@ -52,6 +52,7 @@ class Session {
 
   // The steps of a script.
   void start_load_and_warm_up();
+  void set_finding_prefix(std::string prefix) { finding_prefix_ = std::move(prefix); }
   void add_finding(const Finding& finding);
   void set_events(Json events) { report_["events"] = std::move(events); }
   // Stops the load, reads the disks back if that is requested, and saves their expected state.
@@ -67,6 +68,7 @@ class Session {
   Workload workload_;
   std::optional<LocalCluster> cluster_;
   bool needs_prefill_ = false;
+  std::string finding_prefix_;
   Json report_;
   std::unique_ptr<Fleet> fleet_;
   std::unique_ptr<Recorder> recorder_;

@@ -35,6 +35,8 @@ class DiskModel {
   virtual bool can_write(const SectorRange& range) const = 0;
   // Also generates the write's data in `payload`.
   virtual void begin_write(Access& access, MutableByteView payload) = 0;
+  // Generates the data of an unanswered write again.
+  virtual void generate_payload(const Access& access, MutableByteView payload) const = 0;
   virtual void complete_write(Access& access) = 0;
 
   virtual void begin_read(Access& access) = 0;
@@ -49,7 +51,8 @@ class DiskModel {
   // or may not have taken effect (P1, P5). Returns the ranges that the caller must read before it
   // calls complete_recovery(); from then on a lost write must never appear (P3).
   virtual std::vector<SectorRange> begin_recovery(std::vector<Access> unanswered) = 0;
-  virtual void complete_recovery() = 0;
+  // Returns false if the reads have shown that every acknowledged write took effect.
+  virtual bool complete_recovery() = 0;
 
   virtual void record_host_change() = 0;
 };

@@ -62,6 +62,10 @@ void PrivateDiskModel::begin_write(Access& access, MutableByteView payload) {
   FENCEVOL_CHECK(next_version_ != 0, "the versions of a disk are exhausted");
   capture_initial_versions(access);
   writes_in_flight_.push_back(access.range);
+  generate_payload(access, payload);
+}
+
+void PrivateDiskModel::generate_payload(const Access& access, MutableByteView payload) const {
   content_.generate_sectors(access.range.first, access.version, payload);
 }
 
@@ -132,6 +136,7 @@ Status PrivateDiskModel::complete_flush(const Access& access) {
 // accepts exactly that version and those of the unsaved writes.
 std::vector<SectorRange> PrivateDiskModel::begin_recovery(std::vector<Access> unanswered) {
   FENCEVOL_CHECK(is_recovery_enabled_);
+  undone_writes_ = unsaved_writes_;
   for (Access& access : unanswered) {
     if (access.command == Command::write) {
       unsaved_writes_.push_back(std::move(access));
@@ -149,9 +154,16 @@ std::vector<SectorRange> PrivateDiskModel::begin_recovery(std::vector<Access> un
   return {ranges.begin(), ranges.end()};
 }
 
-void PrivateDiskModel::complete_recovery() {
+bool PrivateDiskModel::complete_recovery() {
+  bool has_lost_write = false;
+  for (const Access& write : std::exchange(undone_writes_, {})) {
+    for_each_sector(write.range, [&](BlockState&, Version version, size_t) {
+      has_lost_write |= version < write.version;
+    });
+  }
   oldest_live_version_ = next_version_;
   is_recovery_enabled_ = false;
+  return has_lost_write;
 }
 
 PrivateDiskSnapshot PrivateDiskModel::take_snapshot() const {

@@ -31,6 +31,7 @@ class PrivateDiskModel final : public DiskModel {
 
   bool can_write(const SectorRange& range) const override;
   void begin_write(Access& access, MutableByteView payload) override;
+  void generate_payload(const Access& access, MutableByteView payload) const override;
   void complete_write(Access& access) override;
   void begin_read(Access& access) override;
   Status complete_read(const Access& access, ByteView data) override;
@@ -38,7 +39,7 @@ class PrivateDiskModel final : public DiskModel {
   Status complete_flush(const Access& access) override;
   void enable_recovery() override { is_recovery_enabled_ = true; }
   std::vector<SectorRange> begin_recovery(std::vector<Access> unanswered) override;
-  void complete_recovery() override;
+  bool complete_recovery() override;
   void record_host_change() override { ++host_change_count_; }
 
   // Requires that no write is in flight.
@@ -71,6 +72,7 @@ class PrivateDiskModel final : public DiskModel {
   // Completed writes that no flush has covered, in order of completion: an undo log.
   std::deque<Access> unsaved_writes_;
   uint64_t saved_write_count_ = 0;
+  std::deque<Access> undone_writes_;  // The acknowledged ones, during a recovery.
 };
 
 }  // namespace fencevol::bench

@@ -77,6 +77,10 @@ void SharedDiskModel::begin_write(Access& access, MutableByteView payload) {
   ++write_counts_.started;
   access.version = use_register(
       access.range, [&](auto& entry) { return entry.checker.begin_write(is_recovery_enabled_); });
+  generate_payload(access, payload);
+}
+
+void SharedDiskModel::generate_payload(const Access& access, MutableByteView payload) const {
   history_.content_.generate_sectors(access.range.first, access.version, payload);
 }
 
@@ -155,6 +159,12 @@ std::vector<SectorRange> SharedDiskModel::begin_recovery(std::vector<Access> una
     }
   }
   return {};
+}
+
+// Other clients overwrite the registers, so no read shows that nothing was lost.
+bool SharedDiskModel::complete_recovery() {
+  is_recovery_enabled_ = false;
+  return true;
 }
 
 }  // namespace fencevol::bench

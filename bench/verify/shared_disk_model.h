@@ -72,6 +72,7 @@ class SharedDiskModel final : public DiskModel {
 
   bool can_write(const SectorRange& /*range*/) const override { return true; }
   void begin_write(Access& access, MutableByteView payload) override;
+  void generate_payload(const Access& access, MutableByteView payload) const override;
   void complete_write(Access& access) override;
   void begin_read(Access& access) override;
   Status complete_read(const Access& access, ByteView data) override;
@@ -79,7 +80,7 @@ class SharedDiskModel final : public DiskModel {
   Status complete_flush(const Access& access) override;
   void enable_recovery() override { is_recovery_enabled_ = true; }
   std::vector<SectorRange> begin_recovery(std::vector<Access> unanswered) override;
-  void complete_recovery() override { is_recovery_enabled_ = false; }
+  bool complete_recovery() override;
   void record_host_change() override {}
 
  private:

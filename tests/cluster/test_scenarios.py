@@ -45,6 +45,38 @@ def test_scenario(unstarted_cluster, name):
     assert phases["recovered"]["completed_count"] > 0
 
 
+def run_fault_table(cluster, fault_names):
+    """Returns the value of each finding."""
+    report_path = cluster.scratch_directory / "report.json"
+    options = [*REDUCED_FLEET, *REDUCED_FAULTS, "--hosts", 6, "--faults", fault_names]
+    command = [FENCEVOL_BENCH, "scenario", "fault-table", "--dir", cluster.directory]
+    print(run_command(*command, *options, "--json", report_path, timeout=550).stdout)
+    findings = json.loads(report_path.read_text())["findings"]
+    return {name: finding["value"] for name, finding in findings.items()}
+
+
+@pytest.mark.parametrize("fault_name", ["host-restarted", "host-paused"])
+def test_clients_of_an_interrupted_host_resume_or_restart(unstarted_cluster, fault_name):
+    findings = run_fault_table(unstarted_cluster, fault_name)
+    # No disk migrates to or from that host, so it keeps a sixth of the 24.
+    assert findings[f"{fault_name}.resumed_count"] + findings[f"{fault_name}.failed_count"] == 4
+
+
+@pytest.mark.parametrize(
+    "fault_names",
+    [
+        "host-dead,target-killed",
+        "target-silent,host-dead-in-resync",
+        "target-slow",
+        "rolling-restart,key-rotation",
+        "monitors-added,spare",
+    ],
+)
+def test_fault_table_reports_the_selected_faults(unstarted_cluster, fault_names):
+    findings = run_fault_table(unstarted_cluster, fault_names)
+    assert {name.partition(".")[0] for name in findings} == {"baseline", *fault_names.split(",")}
+
+
 def test_fleet_migrations_take_over_from_a_connected_source(cluster):
     options = "--disks 4 --working-set 4M --rate 1000 --first-write-rate 0 --migration-rate 20"
     command = [FENCEVOL_BENCH, "run", "fleet", "--dir", cluster.directory, *options.split()]

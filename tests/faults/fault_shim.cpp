@@ -24,22 +24,11 @@
 #include <string>
 #include <string_view>
 
+#include "shim_faults.h"
+
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-struct Faults {
-  std::atomic<int64_t> disk_delay_ms;
-  std::atomic<int64_t> fails_writes;
-  std::atomic<int64_t> fails_reads;
-  std::atomic<int64_t> wall_clock_offset_seconds;
-  // A defect that the tests must detect: no write is synced.
-  std::atomic<int64_t> drops_syncs;
-  // For a power loss that keeps direct writes, but drops dirty pages.
-  std::atomic<int64_t> uses_page_cache;
-  std::atomic<int64_t> unreadable_offset;  // Reads that include this byte fail. Negative for none.
-  std::atomic<int64_t> disk_bytes_per_second;  // For reads and writes together. Zero for no limit.
-};
 
 // Describes the one file that a monitor or target writes. The file of this structure is sparse.
 struct UndoFile {
@@ -55,7 +44,7 @@ struct HeldRequest {
   io_uring_sqe entry;
 };
 
-const Faults* faults = nullptr;
+const ShimFaults* faults = nullptr;
 UndoFile* undo_file = nullptr;
 std::atomic<Clock::time_point> disk_idle_time;  // When the bandwidth is no longer in use.
 // A thread has one ring.
@@ -84,7 +73,7 @@ Content* map_file(const std::string& path) {
     return;
   }
   const std::string path = std::string(directory) + "/" + arguments[argument_count - 1];
-  faults = map_file<Faults>(path);
+  faults = map_file<ShimFaults>(path);
   if (::access((path + ".undo").c_str(), F_OK) == 0) {
     undo_file = map_file<UndoFile>(path + ".undo");
   }

@@ -100,7 +100,8 @@ TEST(PrivateDiskModel, AcceptsExactlyTheSavedAndTheUnsavedWritesAfterAHostLoss) 
     PrivateDiskModel model(content, {});
     const std::vector<Bytes> versions = write_and_lose_host(model);
     ASSERT_EQ(check_read(model, versions[survivor]), survivor == 0 ? "stale data" : "accepted");
-    model.complete_recovery();
+    // Version 3 is the last acknowledged one.
+    EXPECT_EQ(model.complete_recovery(), survivor < 3);
     for (size_t index = 0; survivor != 0 && index < versions.size(); ++index) {
       EXPECT_EQ(check_read(model, versions[index]), index < survivor    ? "stale data"
                                                     : index == survivor ? "accepted"
