@@ -244,8 +244,18 @@ class SeedRun {
 
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
   const std::map<std::string, uint64_t> initial_counters = get_counters();
-  const RunPlan plan = draw_plan(seed, options);
+  RunPlan plan = draw_plan(seed, options);
   RunResult result = SeedRun(seed, plan).run_phases(plan.profile, options.fault_duration);
+  // The snapshots exclude a forced loss, so a seed that fills a store also runs without them.
+  if (plan.fills_store && plan.has_snapshots && !result.violation) {
+    plan.has_snapshots = false;
+    const RunResult first_result =
+        std::exchange(result, SeedRun(seed, plan).run_phases(plan.profile, options.fault_duration));
+    result.trace_hash ^= first_result.trace_hash;
+    for (const auto& [name, count] : first_result.counters) {
+      result.counters[name] += count;
+    }
+  }
   result.configuration = describe_plan(plan);
   for (const auto& [name, value] : get_counters()) {
     result.counters[name] = value - initial_counters.at(name);

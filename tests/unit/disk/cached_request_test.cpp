@@ -107,6 +107,25 @@ TEST_F(CachedRequestTest, CorruptBlockAfterAStreamFailsOnlyItsOwnRead) {
   }
 }
 
+TEST(SharedDiskPrefetch, LeavesTheLocksOfAnotherHostInPlace) {
+  constexpr uint64_t read_end = 4 * StreamDetector::min_run_length;
+  DiskCluster cluster;
+  ASSERT_TRUE(cluster.run_operation<Status>([&](auto done) {
+    cluster.get_manager(1).create_disks({"a"}, extent_size, DiskPolicy::shared, done);
+  }));
+  DiskHandle& writer = cluster.open_disk(1, "a");
+  DiskHandle& reader = cluster.open_disk(0, "a");
+  const Bytes data(block_size, 7);
+  ASSERT_TRUE(cluster.write_bytes(writer, 0, Bytes(extent_size, 7)));
+  for (uint64_t offset = 0; offset < read_end; offset += block_size) {
+    ASSERT_EQ(cluster.read_bytes(reader, offset, block_size), data) << offset;
+  }
+  cluster.simulator.run_for(50ms);
+  for (uint64_t offset = read_end; offset < extent_size; offset += block_size) {
+    ASSERT_TRUE(writer.try_write(offset, data)) << offset;
+  }
+}
+
 TEST(StreamDetector, PrefetchesEachByteOfInterleavedStreamsOnceAndNothingElse) {
   constexpr uint64_t size = 64 * mebibyte;
   constexpr uint64_t length = 16 * kibibyte;
