@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records a problem, the options with their numbers, the choice, and the wrong guesses. Entries
-are history; [docs/](../docs/) describes the present.
+are history; [the manual](../docs/README.md) describes the present. The design decisions come first, by subject.
+The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow, and [bugs](bugs/README.md) have their own index.
 
 ## Membership
 
@@ -113,13 +114,8 @@ are history; [docs/](../docs/) describes the present.
 - [fuzzing](fuzzing.md): Fuzzing behind the checksums
 - [test-time](test-time.md): The cost of `make test`
 
-## Bugs and model-labelled reviews
+## Model-labelled reviews
 
-- [bugs-membership](bugs-membership.md): Bugs in leases, fencing and failover decisions
-- [bugs-replication](bugs-replication.md): Bugs in resync, repair and hand-over
-- [bugs-shard](bugs-shard.md): Bugs in the shard server
-- [bugs-store](bugs-store.md): Bugs in the store
-- [bugs-runtime](bugs-runtime.md): Bugs in streams and files
 - [review](review.md): Faults found by reading the code against the guarantees and invariants
 - [review-attachments](review-attachments.md): Races and faults against attachments, on local clusters
 - [review-space](review-space.md): A second reading of late fixes, and an audit of crash consistency
@@ -132,390 +128,33 @@ are history; [docs/](../docs/) describes the present.
 - [audit-manual](audit-manual.md): Paths to lost data in the defaults, limits and recipes
 - [audit-structure](audit-structure.md): The layout, duplicates, dead code and the manual
 
-## Known bugs, by id
+## Detailed rules
 
-- [K0](bugs/K0-disk-id-in-repair-tests.md): The repair tests assumed that their disk has id 1
-- [K1](bugs/K1-linear-checksum.md): A torn batch passed as written, and showed another disk's data
-- [K2](bugs/K2-repair-takes-older-version.md): A repair takes an older version, or a deleted disk's block, from the peer
-- [K3](bugs/K3-read-errors-during-a-fence.md): Read errors during a fence overwrote intact metadata
-- [K4](bugs/K4-compaction-read-errors.md): Compaction copied the zeros of a failed read
-- [K5](bugs/K5-resync-gives-up-unreadable-block.md): A resync stores an unreadable block as beyond repair
-- [K6](bugs/K6-substitute-over-an-intact-bitmap.md): A host stored a substitute over an intact bitmap
-- [K7](bugs/K7-replay-skips-a-repaired-block.md): A replay skipped a block that the peer then repaired
-- [K8](bugs/K8-repair-frees-reserved-extents.md): A repair freed reserved extents
-- [K9](bugs/K9-repair-with-an-outdated-view.md): A repair gave up data without `--allow-degraded`
-- [K10](bugs/K10-zeroing-without-effect.md): Trim and write-zeroes succeeded without effect
-- [K11](bugs/K11-batch-read-twice.md): A host aborted if its batch was unreadable once
-- [K12](bugs/K12-late-writes-under-a-lock.md): Writes of a command under `fencevol lock` landed after the next grant
-- [K13](bugs/K13-bracketed-names.md): `disk delete '[vm-1]'` deleted `vm-1`
-- [K14](bugs/K14-late-disk-changes.md): A `disk delete` or shrink that had timed out took effect later
-- [K15](bugs/K15-changing-sources.md): `disk import` and `disk export` missed a change of their source
-- [K16](bugs/K16-outdated-reads.md): A takeover ignored some outdated reads
-- [K17](bugs/K17-client-state-by-connection.md): State of a client was kept by connection
-- [K18](bugs/K18-flash-after-migration.md): After a live migration, a UEFI variable store dropped all changes
-- [K19](bugs/K19-salvage-reports-no-loss.md): `force` reported no loss after a salvage that dropped saved writes
-- [K20](bugs/K20-newest-target.md): `status` names the stale target to force
-- [K21](bugs/K21-full-resync-erases-joiner.md): A full resync erases the joiner first
-- [K22](bugs/K22-scrub-misses-structures.md): `scrub` ignored the store's own structures
-- [K23](bugs/K23-damaged-last-batch.md): A damaged last batch was silently dropped as torn
-- [K24](bugs/K24-repeated-recovery.md): A lost superblock repeated an old rollback's recovery
-- [K25](bugs/K25-restart-undoes-repair.md): A restart undid a repair
-- [K26](bugs/K26-disks-put-back.md): Putting the monitors' current disks back overwrites them, or is refused
-- [K27](bugs/K27-target-by-name.md): `force` and `target drain` select their target by position
-- [K28](bugs/K28-forgotten-hold.md): Forced monitors forget a hold
-- [K29](bugs/K29-format-and-lost-monitors.md): `format` accepts a node of a live cluster, and is the only remedy for lost monitors
-- [K30](bugs/K30-forking-proxy.md): Behind a forking proxy, a flush succeeded after writes were lost
-- [K31](bugs/K31-vm-mistakes.md): A restored VM, a resumed source, or two guests behind one daemon overwrite saved data
-- [K32](bugs/K32-clock-set-back.md): Safety after old monitor disks depends on the wall clock
-- [K33](bugs/K33-cost-of-one-lost-block.md): One lost stamp or map block cost up to 1 GiB of intact data
-- [K33](bugs/K33-torn-block-of-a-forced-copy.md): A forced copy of a running target fails a block that was only torn
-- [K34](bugs/K34-flush-on-deleted-store.md): Flushes succeeded briefly on a deleted store
-- [K34](bugs/K34-unchecked-medium.md): A format trusted a medium that it had not checked
-- [K34](bugs/K34-unstamped-extents.md): Data of release 0.1.0 can show another disk's bytes
-- [K35](bugs/K35-connections-without-a-lease.md): A long quorum loss exhausted the targets' descriptors
-- [K36](bugs/K36-readers-pass-without-bound.md): A first write to a busy shared disk never returned
-- [K37](bugs/K37-unbounded-read-ahead.md): One client's read-aheads took gigabytes on a target
-- [K38](bugs/K38-quadratic-lock-queue.md): Deep queues on one hot block caused endless failovers
-- [K39](bugs/K39-quadratic-application-locks.md): One client's waiting application locks stalled the volume
-- [K40](bugs/K40-large-messages.md): A message above 32 MiB aborted its sender
-- [K40](bugs/K40-reclaim-of-many-locks.md): A reclaim of a million application locks aborted the host
-- [K41](bugs/K41-metrics-port.md): A caller of the metrics port could take gigabytes
-- [K41](bugs/K41-pending-handshakes.md): The limit of pending handshakes applied to each channel
-- [K42](bugs/K42-stalled-reads.md): A stalled disk caused no failover while clients only read
-- [K43](bugs/K43-hand-over-livelock.md): A small joiner and one dead host stop a shard for good
-- [K44](bugs/K44-long-round-trips.md): Within the documented round trip, elections and failovers never finish
-- [K45](bugs/K45-starved-writers.md): Flushes starved the write-back, and a flood starved a large write
-- [K45](bugs/K45-zeroing-starves-allocation.md): Zeroing starved the first writes to other disks
-- [K46](bugs/K46-failing-writes-in-turn.md): On a full store, overlapping writes failed 300 ms apart
-- [K47](bugs/K47-isolated-host.md): A host that reached no target counted as ready
-- [K48](bugs/K48-failing-standard-streams.md): Commands aborted when their terminal closed or their output was full
-- [K49](bugs/K49-lock-timeouts.md): Lock requests outlasted their timeouts
-- [K50](bugs/K50-slow-stop.md): A slow metrics client or a blocked log made a stop take 70 s
-- [K51](bugs/K51-bursts-of-opens-and-lists.md): Bursts of opens or export lists stalled a host
-- [K52](bugs/K52-recovery-in-a-full-store.md): No disk opened after a rollback in a full store
-- [K53](bugs/K53-short-cut-fences-host.md): A cut of one second fenced a host after its link was back
-- [K54](bugs/K54-outage-of-all-hosts.md): An outage of all hosts' links fenced some of them afterwards
-- [K55](bugs/K55-packet-loss.md): Packet loss and repeated resets fenced a host
-- [K56](bugs/K56-listing-fences-paused-host.md): `disk list` during a host's pause got it fenced
-- [K57](bugs/K57-dead-host-during-resync.md): A dead host was not fenced while a resync ran
-- [K58](bugs/K58-resync-stalls-and-restarts.md): A resync stalls saved writes on a busy link, and starts again when it is interrupted
-- [K59](bugs/K59-broken-target-is-not-excluded.md): A stopped or very slow target is never excluded
-- [K60](bugs/K60-fail-back-to-target-that-cannot-connect.md): If only one target can connect to the other, fail-backs stall writes again and again
-- [K61](bugs/K61-short-fence-timeout.md): A fence_timeout below 200 ms fenced healthy hosts
-- [K62](bugs/K62-changed-address.md): A target whose name got a new address never rejoined
-- [K63](bugs/K63-dead-host-delays-direct-mode.md): A dead host delayed direct-mode requests
-- [K63](bugs/K63-dead-target-wins-arbitration.md): A target that has just died wins the arbitration
-- [K64](bugs/K64-isolated-monitor.md): `wait` succeeds with an isolated monitor
-- [K65](bugs/K65-full-store-refusals.md): A full store refused unaligned trims, growths and repairs
-- [K66](bugs/K66-needlessly-stale-clients.md): A healthy VM became stale at a clean restart
-- [K67](bugs/K67-removed-host.md): After a host was removed, every lossless `force` fails all VMs
-- [K68](bugs/K68-import-of-zeros.md): An import of a mostly empty device failed with a false timeout
-- [K69](bugs/K69-alerts.md): Alerts were missing or permanent
-- [K70](bugs/K70-enospc-with-free-space.md): `ENOSPC` in a reserved range, and after small trims
-- [K71](bugs/K71-partial-last-block.md): A disk's last, partial block could not be restored, or written by QEMU
-- [K72](bugs/K72-tenant-data-as-signature.md): A tenant's data passed for a foreign signature
-- [K73](bugs/K73-unreadable-store.md): A store that bad sectors make unusable was never replaced
-- [K74](bugs/K74-stale-client-lock.md): A stale client was granted a lock, and the fence agent crashed on a byte order mark
-- [K75](bugs/K75-contradictions.md): The documents contradict each other, and a disk name can hold U+061C
-- [K76](bugs/K76-weakened-tests.md): Tests and checkers were weakened after failures
-- [K77](bugs/K77-log-cut-at-start.md): A start cut a log that it could not read
-- [K78](bugs/K78-recovery-zeroes-unreadable-disks.md): Read errors during the recovery after a rollback zeroed every disk
-- [K79](bugs/K79-unreadable-monitor-slot.md): A monitor takes an unreadable slot as torn
-- [K80](bugs/K80-unreadable-header-and-summary.md): A host took an unreadable header or client summary for an answer
-- [K80](bugs/K80-unreadable-mask.md): An unreadable mask block discarded restored data
-- [K81](bugs/K81-read-fails-while-commit-mark-lags.md): A read fails although the in-sync peer has the block
-- [K82](bugs/K82-map-lost-again.md): A repair freed the evidence of a map that it had not restored
-- [K82](bugs/K82-repair-on-the-host.md): The host's half of a repair rebuilt whatever it could not read
-- [K83](bugs/K83-second-replay.md): A second fence replayed an old journal over repaired metadata
-- [K84](bugs/K84-failed-write-in-cache.md): A failed write passed as durable after a restart
-- [K85](bugs/K85-truncated-store-feeds-resync.md): A truncated store feeds a resync, which destroys the peer's intact data
-- [K86](bugs/K86-override-without-a-replay.md): An override missed a lost replay, and a damaged journal
-- [K87](bugs/K87-repeated-shard-epoch.md): A shard epoch is used twice
-- [K88](bugs/K88-repeated-host-epoch.md): A host starts an epoch that it has ended
-- [K89](bugs/K89-unknown-host.md): A host that joined after the backup is never replayed
-- [K90](bugs/K90-logged-settings.md): Old monitor disks undo an operator's change
-- [K91](bugs/K91-client-of-lost-epoch.md): A suspended client resumes after a rollback that lost its saved writes
-- [K92](bugs/K92-former-monitor-disk.md): One monitor with a disk from before a restore overwrites the current ones
-- [K93](bugs/K93-abandoned-clean-stop.md): A clean stop was abandoned after 60 s, whatever its progress
-- [K94](bugs/K94-grow-as-root.md): `target grow` as root was refused
-- [K94](bugs/K94-monitor-override.md): The upgrade from 0.1.0 repeats an old monitor override
-- [K95](bugs/K95-interrupted-send.md): At a lock loss, libfencevol mixed two threads' requests
-- [K96](bugs/K96-migration-of-a-second-start.md): A live migration erased the protection against a second start
-- [K97](bugs/K97-blocked-command-line.md): One client's memory management blocked the host's event loop
-- [K98](bugs/K98-immediate-reopen.md): A process that reopened a disk at once became stale
-- [K99](bugs/K99-lock-outlives-process.md): A forked child kept a dead holder's lock
-- [K100](bugs/K100-qcow2-magic.md): A read of a sector with the qcow2 magic erased outdated reads
-- [K101](bugs/K101-joiner-below-floor.md): A joiner is proposed below the floor, so a redundant pair does not fail over
-- [K102](bugs/K102-send-window-leak.md): A host leaked 20 bytes for each saved write
-- [K103](bugs/K103-lock-at-a-clean-stop.md): At a clean stop, a lock passed on before the holder's other connection had finished
-- [K104](bugs/K104-full-registry.md): One process's stale records filled the registry
-- [K105](bugs/K105-repeated-write.md): After a clean restart, QEMU repeated an applied write over newer data
-- [K106](bugs/K106-memory-of-check.md): `check` took gigabytes on a large volume or with large thin disks
-- [K107](bugs/K107-repair-erases-stamps.md): A repair erased the data shard's stamps
-- [K108](bugs/K108-read-errors-repeat-a-recovery.md): Read errors repeated an old rollback's recovery
-- [K109](bugs/K109-truncated-store-ends-drain.md): A truncated store ended its peer's drain and destroyed the peer's data
-- [K110](bugs/K110-most-hosts-cut-off.md): If most hosts lost their links to the targets, the others waited without bound
-- [K111](bugs/K111-smaller-store-never-rejoins.md): A target with the smaller store never rejoins
-- [K112](bugs/K112-fail-back-waits-for-monitors.md): A fail-back pauses a shard for as long as the monitors cannot commit
-- [K113](bugs/K113-stalled-reads-under-writes.md): A disk that stalled only reads caused no failover, also under writes
-- [K114](bugs/K114-cut-off-host-blocks-cleanup.md): A cut-off host with the lowest id blocked the cleanup
-- [K115](bugs/K115-rolling-heartbeat-interval.md): A rolling change of heartbeat_interval fenced a healthy host
-- [K116](bugs/K116-upgrade-drops-reservations.md): After the upgrade from 0.1.0, the disk of a stopped host's VM could be deleted
-- [K117](bugs/K117-format-beside-foreign-nodes.md): `format` ignores monitors that answer with another version or key
-- [K118](bugs/K118-export-to-dangling-link.md): An export to a dangling link replaced the link
-- [K119](bugs/K119-former-lease-timeout.md): A lease_timeout that was once longer delays fences for good
-- [K120](bugs/K120-interrupted-monitor-format.md): An interrupted `format` of a monitor cannot be repeated
-- [K122](bugs/K122-resync-overwrites-unproven-copy.md): A resync overwrote the peer's intact copy of a block as lost
-- [K123](bugs/K123-bad-sector-blocks-cold-start.md): One bad sector at the end of a log blocked a cold start
-- [K124](bugs/K124-remainder-of-a-write.md): The remainder of a holder's large write landed after the next grant
-- [K125](bugs/K125-migration-and-older-program.md): A migration erased a VM's reads if the older client was no VM
-- [K126](bugs/K126-barrier-of-a-shared-disk.md): `disk set --single-writer` made a VM stale whose reads were current
-- [K127](bugs/K127-open-after-a-holders-exit.md): After a lock holder's exit, opens wait for a live client's writes
-- [K128](bugs/K128-fenced-stopped-host.md): After a stopped host was fenced or held, every lossless `force` fails all VMs
-- [K130](bugs/K130-unavailable-stamps-of-free-extents.md): One bad sector in unused stamps kept the pair degraded
-- [K140](bugs/K140-abandoned-view-blocks-cold-start.md): A member with an abandoned view stops a cold start, and `force` has no effect
-- [K141](bugs/K141-former-machine-ends-cold-start.md): A target's former machine ends a cold start, and saved writes revert
-- [K142](bugs/K142-apply-calls-moved-target-running.md): After a power cut, `config apply` says that a dead machine is still running
-- [K143](bugs/K143-slow-write-taken-for-stalled.md): Another client's unlock failed the write of a slow client
-- [K144](bugs/K144-shared-read-awaits-paused-host.md): After an export of a shared disk, a read got a briefly paused host fenced
-- [K145](bugs/K145-partial-trim-after-a-concurrent-write.md): On a full store, a trim of part of a block still got ENOSPC
-- [K146](bugs/K146-bad-block-at-the-end-of-both-logs.md): One bad block at the end of each target's log stops all I/O after a power cut
-- [K147](bugs/K147-fence-while-waiting-for-a-client.md): A host was fenced while an open waited for one of its slow clients
-- [K150](bugs/K150-false-flags.md): `force --accept-data-loss=false` forces
-- [K151](bugs/K151-moved-monitor-majority.md): A majority of the monitors at new addresses never gets a quorum
-- [K160](bugs/K160-compaction-moves-a-misread-block.md): Compaction destroyed a block that was misread for 3 s
-- [K161](bugs/K161-restored-superblock-shard-count.md): `force` restored a superblock with the configuration's shard count
-- [K170](bugs/K170-sole-copies-freeze-quotas.md): Writes of new blocks wait while each target is the only copy of a different shard
-- [K180](bugs/K180-new-id-hides-open-client.md): A client read another disk's data after a repair gave its disk a new id
-- [K181](bugs/K181-shared-requests-never-pass.md): On real processes no shared request passed a waiter that a dead host blocked
-- [K191](bugs/K191-huge-command-line.md): A client's huge command line occupied the host's event loop
-- [K200](bugs/K200-salvage-fails-on-degraded-pair.md): `disk export --salvage` copied nothing if one block was unavailable
-- [K201](bugs/K201-second-node-name-ignored.md): `host fence A B` succeeded and fenced only A
-- [K202](bugs/K202-resync-waits-for-a-bad-sector.md): A resync waits for good for a bad sector in a disk's data
-- [K203](bugs/K203-unlock-burst-blocks-host.md): A burst of unlocks blocked a host's event loop
-- [K204](bugs/K204-promise-waits-fence-host.md): Lock holders that exited with a forked child got their host fenced
-- [K205](bugs/K205-write-behind-unsent-replies.md): An unlock failed the write of a client that read its replies slowly
-- [K206](bugs/K206-shared-header-awaits-paused-host.md): After an export of a shared disk, a read or a write still got a paused host fenced
-- [K207](bugs/K207-false-enospc-for-credit.md): Unflushed overwrites made other disks' writes fail with ENOSPC
-- [K208](bugs/K208-waiting-writes-outgrow-a-joiner.md): With `min_copies = 2`, writes wait for good for a smaller store
-- [K209](bugs/K209-bad-block-before-a-torn-batch.md): One bad block before a torn batch stopped all I/O after a power cut
-- [K210](bugs/K210-false-enospc-below-min-copies.md): With `min_copies = 2` and one target down, writes that fit failed with ENOSPC
-- [K211](bugs/K211-floor-of-old-monitors-cuts-a-log.md): The floor of old monitors let a start cut the only in-sync log
-- [K212](bugs/K212-resync-drops-unchanged-blocks.md): A resync drops intact extents on the joiner, and never copies them again
-- [K213](bugs/K213-stop-waits-for-a-scan.md): A clean stop closed the NBD socket, and then waited for a running `check`
-- [K214](bugs/K214-late-writes-to-another-disk.md): A lock holder's writes to another disk landed after the next grant
-- [K215](bugs/K215-requests-of-a-dying-command.md): A killed command's queued requests started after the next grant
-- [K216](bugs/K216-repeated-write-after-a-lost-lock.md): A lock holder's QEMU repeated a write after the next grant
-- [K217](bugs/K217-migration-of-a-writer.md): The migration of a writer erased the protection against a second instance
-- [K218](bugs/K218-socat-and-a-clean-stop.md): Behind socat, a VM continued after a clean stop although it ran elsewhere
-- [K219](bugs/K219-damaged-tail-overwrites-peer.md): A damaged, uncommitted record replaces the peer's saved block
-- [K220](bugs/K220-misread-segment-headers.md): Two misread headers of the last segment cut a log for good
-- [K221](bugs/K221-force-names-one-target.md): `force` reports shards that it left out, and `status` names the same target for ever
-- [K222](bugs/K222-withdrawal-flood.md): One connection that requested and withdrew a lock stalled its host's saved writes
-- [K223](bugs/K223-renamed-released-disk.md): A released client's record kept the former name of its disk
-- [K225](bugs/K225-removed-host-reserves-disks.md): After the upgrade, a removed host still reserves every disk
-- [K226](bugs/K226-second-node-passes-for-reconnect.md): A short second connection made the host forget a VM that had not reconnected
-- [K227](bugs/K227-ready-before-reopen.md): A restarted host counted as ready before it had reopened its clients' disks
-- [K228](bugs/K228-unread-promises.md): Unread promises used up a host's memory for clients
-- [K229](bugs/K229-paused-holder-loses-lock.md): A lock holder that was paused for 45 s got a false `LOCK_LOST`
-- [K230](bugs/K230-reset-reorders-waiters.md): A connection reset moved a lock's waiter behind later ones
-- [K231](bugs/K231-read-error-drops-saved-tail.md): A temporary read error dropped saved records that an old peer lacked
-- [K232](bugs/K232-damaged-tail-with-late-peer.md): A damaged tail was committed unread if the peer started later
-- [K233](bugs/K233-bad-stamp-block-drops-extents.md): One bad stamp block made a joiner drop intact extents
-- [K234](bugs/K234-dead-bad-sector-blocks-start.md): A bad sector in dead data kept the store closed after a torn batch
-- [K235](bugs/K235-force-fails-during-election.md): `force` of a target failed during an election
-- [K240](bugs/K240-abandoned-blocks-outlast-repair.md): A failed `--allow-degraded` stayed in effect
-- [K241](bugs/K241-mismatches-counted-by-segment.md): After read errors, compaction destroyed a block that was misread once
-- [K242](bugs/K242-staged-block-counts-as-lost.md): A metadata block that a joiner had staged counted as lost
-- [K243](bugs/K243-scrub-omits-superblocks.md): `scrub` passed with damaged superblocks
-- [K244](bugs/K244-refused-apply-accepts-address.md): A refused `config apply` ended a cold start
-- [K245](bugs/K245-read-error-during-format.md): A read error during the format of a replacement ended the target
-- [K246](bugs/K246-removed-host-and-linked-store.md): The metrics omitted a removed host that was active, and `target grow` checked the wrong file system
-- [K247](bugs/K247-readers-delay-a-writer.md): Short-lived readers delay a single writer
-- [K248](bugs/K248-grown-store-is-larger.md): A new store held less than a grown one of the same size
-- [K249](bugs/K249-compaction-without-delay.md): Compaction retried a damaged segment without a delay
-- [K260](bugs/K260-stale-file-blocks-cold-start.md): A monitor that had run since before a target's move did not end a cold start
-- [K270](bugs/K270-moved-monitor-votes-under-old-address.md): After a cold start, a moved monitor voted under its old address
-- [K271](bugs/K271-checker-ignores-unavailable-metadata.md): The simulator's checker allowed no write to fail for an unavailable metadata block
-- [K272](bugs/K272-former-machine-with-its-store.md): A former machine with its store ended a cold start, although the monitors' files had the move
-- [K273](bugs/K273-force-after-failed-config-apply.md): After a failed `config apply`, `force` left a moved target refused
-- [K274](bugs/K274-simulated-operator-misses-absent-store.md): The simulated operator did not force during a cold start that waited for an absent store
-- [K280](bugs/K280-first-write-during-a-destinations-open.md): A source's first write during its destination's open made the migrated VM stale
-- [K281](bugs/K281-destination-finds-the-previous-source.md): A destination takes the VM's previous source for its own
-- [K282](bugs/K282-holder-paused-during-a-read.md): A lock holder that was paused for 1.3 s during a read got a false `LOCK_LOST`
-- [K283](bugs/K283-killed-command-writes-another-disk.md): A killed command's writes to another disk landed after the next grant
-- [K284](bugs/K284-atomic-operation-on-another-disk.md): An ended command's atomic operation on another disk landed after the next grant
-- [K285](bugs/K285-idle-qemu-of-a-holder.md): A holder's QEMU that had not reconnected wrote after the next grant
-- [K286](bugs/K286-terminated-child-starts-requests.md): A child that died of SIGTERM started its queued writes after the next grant
-- [K287](bugs/K287-unlock-waits-for-an-unrelated-client.md): An unlock waits for an ended client of an unrelated disk
-- [K288](bugs/K288-new-child-of-a-former-holder.md): A former holder's new child writes after the next grant
-- [K402](bugs/K402-busy-holder-learns-late.md): A busy holder learned of the loss of its lock after the next grant
-- [K403](bugs/K403-library-client-reconnects.md): A former holder reconnected through the library and wrote after the next grant
-- [K404](bugs/K404-fenced-holder-opens-another-disk.md): A fenced holder wrote to a disk that it opened afterwards
-- [K418](bugs/K418-killed-command-on-a-busy-host.md): A killed command's unread writes landed after the next grant on a busy host
-- [K310](bugs/K310-nested-lock-commands.md): The command of a nested `fencevol lock` wrote after the outer lock's next grant
-- [K311](bugs/K311-orphan-of-a-former-holder.md): A former holder's orphaned descendant writes after the next grant
-- [K426](bugs/K426-requests-before-disc-discarded.md): After any unlock on a host, the writes before a `DISC` were discarded
-- [K428](bugs/K428-paused-idle-holder.md): An idle holder that was paused for about 29 s got a false `LOCK_LOST`
-- [K429](bugs/K429-closed-holder-becomes-stale.md): A holder that had closed a single-writer disk became stale
-- [K430](bugs/K430-containers-share-a-marker.md): A holder's marker refused the clients of another container
-- [K434](bugs/K434-socat-client-after-an-abandoned-stop.md): A flushed client of socat was stale after an abandoned clean stop
-- [K443](bugs/K443-displaced-socat-client.md): A displaced VM behind socat took its disk back after a clean restart
-- [K444](bugs/K444-released-lock-fails-an-orphan.md): A released lock made an orphaned VM stale at a clean restart
-- [K445](bugs/K445-socat-client-after-a-stop-without-lease.md): A flushed client of socat was stale after a stop without a lease
-- [K510](bugs/K510-pid-namespace-survives-lock.md): Pid 1 of a PID namespace survived a killed `fencevol lock`
-- [K511](bugs/K511-lock-keeps-zombies.md): `fencevol lock` reaped no orphan while its command ran
-- [K512](bugs/K512-interrupted-repair.md): An interrupted `check --repair --zero-lost` later zeroed another disk's lost ranges
-- [K513](bugs/K513-killed-lock-guard.md): Pid 1 of a PID namespace survives if the lock's guard is killed too
-- [K446](bugs/K446-three-nested-lock-commands.md): The command of three nested locks wrote after the outer unlock
-- [K447](bugs/K447-whole-disk-lock-and-growth.md): The default lock of the whole disk did not cover a growth
-- [K435](bugs/K435-attach-through-another-host.md): A QEMU that had just detached a disk was refused it by another host of its machine
-- [K439](bugs/K439-loss-on-an-added-host.md): After a loss on an added host, an older host of the machine served QEMU
-- [K289](bugs/K289-check-holds-the-catalog.md): A `check` that waited for a dead host blocked renames
-- [K320](bugs/K320-description-of-a-batch-across-segments.md): The parity did not restore a last batch that spans segments
-- [K321](bugs/K321-position-marker-without-checksum.md): A flipped bit in a position marker made a current disk an old copy
-- [K322](bugs/K322-misread-after-a-format.md): A target exited if it misread the store that it had just formatted
-- [K323](bugs/K323-failed-read-reported-as-enospc.md): An unaligned trim or write-zeroes reported a failed read as `ENOSPC`
-- [K340](bugs/K340-damaged-segment-headers-block-a-replacement.md): A store with a damaged log was never replaced if both headers of a segment were damaged too
-- [K341](bugs/K341-locks-misnames-metadata.md): `locks` gave some metadata blocks the name of another kind
-- [K342](bugs/K342-status-calls-a-current-disk-stale.md): `status` called the disk of a primary that had just started stale
-- [K330](bugs/K330-new-cluster-beside-an-unmounted-store.md): A mistaken `format` overwrites the target that it did not touch
-- [K331](bugs/K331-stop-during-an-unseen-join.md): The simulator rejected the fence of an epoch that its host never saw
-- [K332](bugs/K332-resets-on-a-slow-link.md): The simulator rejected the fence of a host that could complete no session
-- [K333](bugs/K333-uncommitted-move-hides-the-leader.md): A monitor with an uncommitted move never found the leader
-- [K334](bugs/K334-lost-view-outranks-announcements.md): A member with a lost view ignored the monitors' new addresses
-- [K335](bugs/K335-former-lease-timeout-delays-floors.md): A lease_timeout that was once longer delayed saved writes after a cut
-- [K336](bugs/K336-delayed-force.md): The delayed request of a failed `force` discarded later writes
-- [K337](bugs/K337-force-reports-from-a-follower.md): `force` reported no loss after it had discarded saved writes
-- [K338](bugs/K338-removal-of-a-paused-host.md): A running host stayed marked as removed
-- [K360](bugs/K360-checker-and-unavailable-metadata.md): The simulator's checker rejected documented errors for unavailable metadata
-- [K400](bugs/K400-recovery-erases-evidence-of-a-lost-map.md): After a rollback, a lost map and lost stamps turned saved data into zeros
-- [K401](bugs/K401-power-cut-during-a-failover.md): A power cut during a failover made all shards wait for `force`
-- [K408](bugs/K408-discard-masks-stall-trims.md): Discard masks stalled small trims on a full store
-- [K411](bugs/K411-fast-requests-hide-a-slow-disk.md): A few fast requests hid a slow disk
-- [K412](bugs/K412-interrupted-command-behind-a-cut.md): A `disk delete` that was interrupted during a cut later deleted a new disk
-- [K413](bugs/K413-drained-target-counts-as-up.md): A dead target counted as up while it was drained
-- [K300](bugs/K300-benchmark-ends-the-source-early.md): Under load, the benchmark ended a migration's source before the takeover
-- [K406](bugs/K406-idle-application-breaks-a-migration.md): An idle application made a migrated VM stale
-- [K405](bugs/K405-abandoned-stop-during-a-reconnect.md): An abandoned stop made a flushed VM stale during its reconnect
-- [K301](bugs/K301-second-node-precedes-the-reopen.md): A second block node that preceded the host's reopen made it forget a VM
-- [K324](bugs/K324-format-needs-an-outgoing-connection.md): A blank target that could not connect to its peer was never formatted
-- [K419](bugs/K419-stale-reader-migrates.md): A stale VM with a read-only disk can migrate
-- [K420](bugs/K420-idle-guest-after-a-restart.md): Without a reconnect delay, an idle guest is paused after a restart of its host
-- [K421](bugs/K421-misread-monitor-state.md): A monitor that misread its state never read it again
-- [K407](bugs/K407-abandoned-stop-after-a-copy.md): A stop without a lease made a flushed VM stale after an earlier backup
-- [K302](bugs/K302-concurrent-reconnects-through-socat.md): Concurrent reconnects through socat made it stale
-- [K415](bugs/K415-misread-of-the-only-copy.md): Misreads of the only current copy destroyed saved data (also K416, K417, K436, K441)
-- [K424](bugs/K424-stop-waits-for-an-open.md): A clean stop waited for an open that another host delayed
-- [K427](bugs/K427-suspended-command-delays-a-stop.md): A suspended `disk delete` stretched a clean stop to a minute
-- [K425](bugs/K425-detached-disk-cannot-return.md): After a restart of its host, a detached disk could never return to its VM
-- [K414](bugs/K414-scrub-misses-end-marker.md): `scrub` did not replace the damaged end marker of an idle log
-- [K422](bugs/K422-repair-skips-unused-stamps.md): `check --repair` left a corrupt block of unused stamps
-- [K423](bugs/K423-misreading-target-stalls-flushes.md): A target that misread every block stalled the flushes of a redundant pair
-- [K431](bugs/K431-stop-during-a-join.md): A host that stopped cleanly during its join was fenced
-- [K437](bugs/K437-policy-change-passes-for-a-write.md): A change of the policy made a migrated VM stale
-- [K432](bugs/K432-application-after-a-restart.md): After a restart of its host, an idle application again broke a migration
-- [K475](bugs/K475-unrelayed-replies.md): A client of socat repeated applied writes after a clean restart
-- [K476](bugs/K476-fence-and-hand-over-deadlock.md): A crashed host and a lost store stopped all writes with min_copies = 2
-- [K477](bugs/K477-option-value-taken-for-force-share.md): An option value with a U turned the check of a copy off
-- [K478](bugs/K478-copy-on-read-destination.md): A migrated VM with a copy-on-read filter could not write
-- [K479](bugs/K479-image-at-an-offset.md): A migrated VM with an image at an offset cannot write
-- [K433](bugs/K433-stale-writer-of-a-backing-file.md): A stale VM can migrate if its written disk has become a backing file
-- [K440](bugs/K440-stale-vm-blocks-other-guests.md): One stale VM kept healthy guests from attaching its disk
-- [K438](bugs/K438-prolonged-stop-fails-idle-client.md): A prolonged stop made an idle, flushed VM stale
-- [K442](bugs/K442-pending-override.md): The override of a failed `force` is committed later
-- [K456](bugs/K456-killed-force.md): The override of a killed `force` is committed later
-- [K457](bugs/K457-interrupted-force.md): An interrupted `force` took effect after it had exited
-- [K450](bugs/K450-zeros-at-both-log-ends.md): Zeros at the end of a log lose saved writes silently if the peer's log is no longer
-- [K451](bugs/K451-misread-store-is-formatted.md): A misread at a target's start got its intact store formatted
-- [K540](bugs/K540-format-after-the-peer-is-lost.md): A damaged store was formatted after its peer had died
-- [K542](bugs/K542-changing-misread-of-a-checkpoint.md): A changing misread beside a damaged checkpoint page got a recoverable store formatted
-- [K452](bugs/K452-misread-superblocks.md): One misread of the superblocks marked a store as lost
-- [K560](bugs/K560-store-zeroed-in-use.md): A store that is zeroed under its running target is not replaced
-- [K561](bugs/K561-staging-file-read-once.md): One failed read of the staged metadata left a joiner without any
-- [K485](bugs/K485-read-errors-lose-a-joiners-stamps.md): Brief read errors on a joiner replaced its intact stamps by lost ones
-- [K541](bugs/K541-misread-after-read-errors.md): After read errors, two equal misreads made a joiner give up its intact stamps
-- [K486](bugs/K486-verification-ignores-allow-degraded.md): `--allow-degraded` could not end the verification before a full copy
-- [K487](bugs/K487-zeroing-races-with-a-trim.md): An unaligned write-zeroes that raced with a write and a trim got `ENOSPC`
-- [K490](bugs/K490-no-fail-back-after-boot.md): No shard failed back on a machine that had just booted
-- [K491](bugs/K491-scrub-skips-newest-blocks.md): `scrub` skipped a backup's most recently saved blocks
-- [K465](bugs/K465-delayed-fence-ends-a-later-epoch.md): A delayed `host fence` fenced a later epoch
-- [K466](bugs/K466-delayed-release.md): A `disk release` took effect after its command had ended
-- [K467](bugs/K467-flags-hide-an-open-record.md): A host did not wait for another host's close of a detached disk
-- [K468](bugs/K468-shared-writer-skips-the-read-check.md): The reads of a client that wrote under the shared policy were never checked
-- [K525](bugs/K525-read-barrier-hides-an-outdated-read.md): A third client's read barrier hid an outdated read of a suspended shared writer
-- [K526](bugs/K526-policy-round-trip-hides-an-outdated-read.md): A change to the shared policy and back hid an outdated read
-- [K492](bugs/K492-plus-name-is-skipped.md): A disk named `++` was silently skipped
-- [K494](bugs/K494-signature-test-destroys-data.md): A test of the superblocks' salvage sometimes destroyed the data that it then expected
-- [K500](bugs/K500-serving-shard-during-a-cold-start.md): `status` showed a serving shard during a cold start that could not end
-- [K501](bugs/K501-three-false-simulator-failures.md): Three kinds of failed seeds were blamed on the simulator, one of them rightly
-- [K502](bugs/K502-wait-for-a-torn-old-copy.md): A rebooted target with every commit waits for its peer's torn old copy
-- [K493](bugs/K493-repeated-writes-through-a-proxy.md): QEMU repeated an applied write whose reply a proxy had lost
-- [K515](bugs/K515-incoming-as-a-value.md): A VM named `-incoming` passes for a migration's destination
-- [K530](bugs/K530-lock-of-a-daemon-killed.md): The end of a `fencevol lock` killed the lock command of a daemon
-- [K531](bugs/K531-nested-lock-on-a-paused-host.md): A nested lock's paused host wrote after the outer lock's next grant
-- [K532](bugs/K532-exit-during-unlock.md): An open hung after a holder with a forked child had exited during its unlock
-- [K533](bugs/K533-lock-command-reads-terminal.md): A lock command that read the terminal stayed stopped, and kept the lock
-- [K516](bugs/K516-second-connection-through-socat.md): The only writer behind socat fails after a clean restart, if socat had a second connection
-- [K517](bugs/K517-new-client-of-socat-inherits-an-age.md): A new client of socat gets the position of one that has exited
-- [K495](bugs/K495-cut-during-fail-back.md): A test cut a host off during a fail-back, and expected that nobody waits for it
-- [K518](bugs/K518-repeat-detector-refuses-healthy-clients.md): The detection of repeated writes refused healthy clients
-- [K520](bugs/K520-torn-log-of-an-earlier-release.md): A torn last batch of commit 3321fdc kept the store closed
-- [K521](bugs/K521-election-hides-the-peer-from-force.md): After an election, `force` took a running peer for stopped
-- [K522](bugs/K522-salvage-without-a-quorum.md): Without a quorum, `force` skipped the comparison of a salvaged log
-- [K527](bugs/K527-first-shared-write.md): A first write under the shared policy hides an outdated read
-- [K523](bugs/K523-starved-monitor-blocks-force.md): A repeatedly paused monitor makes `force` fail
-- [K534](bugs/K534-nested-lock-without-a-terminal.md): The command of a nested lock does not get the terminal
-- [K528](bugs/K528-policy-round-trip-refuses-a-writer.md): Two changes of the policy during a clean stop make a healthy writer stale
-- [K610](bugs/K610-equal-first-block.md): A new write that began as an earlier one made a relayed QEMU stale
-- [K611](bugs/K611-retry-after-enospc.md): The retry of a write that had found no space made a relayed QEMU stale
-- [K612](bugs/K612-reader-stale-after-set-shared.md): `disk set --shared` made a disconnected reader stale
-- [K613](bugs/K613-crash-erases-relayed-reads.md): A crash of the host erased a relayed QEMU's outdated reads
-- [K614](bugs/K614-repeat-after-set-single-writer.md): A repeated write was applied if its disk had become single-writer
-- [K615](bugs/K615-idle-client-becomes-newest.md): An idle client of socat became the newest at a second restart
-- [K616](bugs/K616-shared-write-hides-an-outdated-read.md): A write under the shared policy outdated a read under single-writer unnoticed
-- [K617](bugs/K617-displaced-client-of-a-busy-proxy.md): A displaced QEMU took its disk back through a proxy with another connection
-- [K618](bugs/K618-old-reader-blocks-a-proxy.md): An old reader made a restarted proxy unwritable
-- [K619](bugs/K619-repeat-reserves-nothing.md): A zeroing with `NO_HOLE` that counted as a repeat reserved nothing
-- [K535](bugs/K535-fence-of-an-outer-lock.md): A nested command's writes follow the fence of the outer lock's host
-- [K496](bugs/K496-guest-tests-hang.md): Two guest tests hung in one run
-- [K580](bugs/K580-stop-destroys-the-intact-lost-store.md): The remedy for two lost stores destroys the only intact one
-- [K581](bugs/K581-drain-accepts-an-unreadable-peer.md): `wait` and `target drain` accept a target whose reads all fail
-- [K582](bugs/K582-stalled-monitor-counts-as-voting.md): A monitor with a stalled disk counts as voting
-- [K583](bugs/K583-outage-without-an-alert.md): All I/O waits, but no alert fires
-- [K584](bugs/K584-doubled-signal-skips-the-cleanup.md): A closed terminal kills a transfer before its cleanup
-- [K575](bugs/K575-checker-rejects-a-correct-refusal.md): The fault tests' checker rejected a correct refusal
-- [K570](bugs/K570-resync-into-a-full-store-stalls.md): A resync into a full store did not finish
-- [K590](bugs/K590-torn-copy-of-a-small-disk.md): A copy of a running VM's small disk succeeded and was torn
-- [K591](bugs/K591-lost-flush-after-a-vhost-user-migration.md): A guest on vhost-user-blk lost a flushed write after a migration
-- [K592](bugs/K592-restarted-daemon-hides-a-lost-write.md): A restart of `qemu-storage-daemon` or `qemu-nbd` hid a lost write
-- [K593](bugs/K593-flash-in-a-part-of-a-disk.md): After a migration, a UEFI variable store in LUKS dropped all changes
-- [K594](bugs/K594-qcow2-inside-luks.md): A migrated VM with qcow2 inside LUKS cannot write
-- [K595](bugs/K595-probed-luks-image.md): A migrated VM with a probed LUKS image could not write
-- [K596](bugs/K596-unlock-fails-a-write.md): An unlock failed a write of the same handle
-- [K576](bugs/K576-unfinished-resync-under-an-old-view.md): Under old monitor disks, a half-resynced store served another disk's data
-- [K620](bugs/K620-verification-drops-a-cached-block.md): The verification before a format dropped the last intact copy of a block
-- [K621](bugs/K621-failed-open-of-the-staging-file.md): One failed open of the staged metadata left a joiner without any
-- [K622](bugs/K622-torn-staging-file-blocks-a-new-store.md): A torn staging file blocked the resync of a replaced store
-- [K600](bugs/K600-salvage-omits-a-cached-block.md): A salvage export did not list a given-up block that its host cached
-- [K601](bugs/K601-unconverted-checksums-differ.md): After an upgrade, `check` said that equal replicas differ
-- [K602](bugs/K602-read-barrier-below-min-copies.md): Below `min_copies`, the reads of a client that has not written wait
-- [K603](bugs/K603-removed-host-stays-held.md): The hold of a removed host could not be ended
-- [K625](bugs/K625-flash-rule-loses-an-update.md): The rule for flash devices erased the outdated reads of an ordinary disk
-- [K626](bugs/K626-other-layouts-of-a-flash-device.md): After a migration, other layouts of a flash device drop all changes
-- [K627](bugs/K627-restarted-daemon-displaces-a-vm.md): A restart of a stale `qemu-storage-daemon` lets its old VM displace the new one
-- [K628](bugs/K628-torn-rebase.md): `qemu-img rebase` of a small busy backing disk succeeded and was torn
-- [K629](bugs/K629-restarted-nbdkit-hides-a-lost-write.md): A restart of `nbdkit -f` hid a lost write
-- [K635](bugs/K635-abandoned-block-differs.md): After a repair gives up a data block, `check` says that the replicas differ
-- [K636](bugs/K636-conversion-repeats-at-restart.md): One damaged block makes each restart repeat the checksum conversion
-- [K637](bugs/K637-salvage-lists-before-copying.md): A salvage export delayed its copy to list the cached blocks
-- [K630](bugs/K630-deleted-store-with-an-unreadable-peer.md): A target with a deleted store exited although its peer's store was unreadable
-- [K631](bugs/K631-peer-zeroed-during-a-hand-over.md): A target with a deleted store exits before its peer notices that its own store was zeroed
-- [K632](bugs/K632-automatic-drain-is-not-cancelled.md): The monitors' own drain does not end if the intact store returns first
-- [K577](bugs/K577-refusal-during-a-delayed-close.md): A host refused a QEMU whose close on another host took over 2 s
-- [K640](bugs/K640-failover-delays-all-locks.md): After a failover below `min_copies`, no application lock is granted
-- [K670](bugs/K670-handover-after-a-lost-write.md): A handover succeeds after a plain source, or that of a shared disk, has lost a write
-- [K671](bugs/K671-reused-alias-admits-an-old-client.md): A reused alias admits the client of its previous token
-- [K672](bugs/K672-restore-misses-a-change.md): `attach --after` misses three changes of a disk
-- [K680](bugs/K680-older-crash-log.md): An older content of the crash log overwrites saved data, or hides a lost write
-- [K681](bugs/K681-stale-client-of-a-moved-disk.md): A stale plain client is admitted to a disk that has moved
+The rules for rare cases, with their reasons, which the manual omits.
+
+- [membership](rules/membership.md): Membership
+- [replication](rules/replication.md): Replication
+- [store](rules/store.md): The block store
+- [locks](rules/locks.md): Locks and the host cache
+- [runtime](rules/runtime.md): The runtime
+- [disks](rules/disks.md): Disks and plain export names
+- [clients](rules/clients.md): Stale clients, attachments and application locks
+- [repair](rules/repair.md): Lost metadata
+- [overrides](rules/overrides.md): Overrides
+- [layers](rules/layers.md): Layers
+- [pairs](rules/pairs.md): Several pairs
+- [moves](rules/moves.md): Moving disks
+- [generator](rules/generator.md): The load generator
+
+## Older figures
+
+- [main-job](figures/main-job.md): The main job, its variants and its limits
+- [ceph](figures/ceph.md): The comparison with Ceph RBD
+- [contention](figures/contention.md): Hot blocks, metadata and application locks
+- [machines](figures/machines.md): Separate machines
+- [scale](figures/scale.md): Transfers, commands, memory and many hosts
+- [snapshots](figures/snapshots.md): Snapshots
+- [faults](figures/faults.md): Stalls at faults, and overload
+- [handovers](figures/handovers.md): Handovers and crashes of a host
+- [moves](figures/moves.md): Moving disks
+- [checks](figures/checks.md): Runs of the simulator and the fault suite

@@ -4,7 +4,7 @@
 
 A host inferred a client's identity from its process, its command line and its NBD cookies, and a
 migration from the order of opens. About twenty known issues were wrong inferences, such as K30, K31,
-K419, K443, K493 and K627. [The manual](../docs/attachments.md) has the rules that replace them.
+K419, K443, K493 and K627. [The manual](../docs/reference/attachments.md) has the rules that replace them.
 
 ## Decisions
 

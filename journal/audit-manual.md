@@ -39,5 +39,5 @@ None of these was reproduced.
 |---|---|
 | A client reconnects from a new process, through a forking proxy or `nbd-client`, after it has lost unflushed writes | NBD carries nothing that ties the new process to the old one |
 | `qemu-img` or `nbdcopy` reads a shared disk that is being written | It needs snapshots |
-| A saved VM is restored after its disk was written, or another [mistake with guest memory](../docs/disks.md#second-starts) | The host does not see a guest's memory |
+| A saved VM is restored after its disk was written, or another [mistake with guest memory](rules/disks.md#second-starts) | The host does not see a guest's memory |
 | A node in a VM is suspended without `CLOCK_BOOTTIME` advancing, and then serves cached reads | Leases need a clock |

@@ -9,7 +9,7 @@ store. `src/store`, `src/runtime` and the rest of `src/membership` were only sea
 | Finding | How it was found | Fix |
 |---|---|---|
 | Concurrent `disk resize` commands without `--shrink` could shrink a disk and discard data. The command compared the size with a listing, and the host then shrank without a check | Reading. A test with 8 concurrent resizes then failed in 3 of 3 runs | The host compares under the disk's maintenance lock. A resize also no longer lists every disk |
-| A target sometimes exited at its start, because its own closed descriptor still locked the store | One error in 165 cluster tests after an unrelated change | See [bugs-runtime](bugs-runtime.md#a-target-that-found-its-own-store-locked) |
+| A target sometimes exited at its start, because its own closed descriptor still locked the store | One error in 165 cluster tests after an unrelated change | See [bugs-runtime](bugs/runtime.md#a-target-that-found-its-own-store-locked) |
 | `disk create A B C` that failed midway left the earlier disks, uncommitted, and its help promised "all or none" | Reading | They are committed, and the error gives their number. A rollback could itself fail, and another host may already have opened one |
 
 A failed format of a local cluster also deleted a `cluster.key` that the user had supplied. The cleanup

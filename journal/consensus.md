@@ -68,4 +68,4 @@ Own. The decisions inside it:
 - "The lease is the minimum of both sides' `lease_timeout`, so settings may differ." Not across a
   restart with a smaller value, after which the monitor underestimates its earlier grants. The bound
   is now in the view and never decreases.
-- "A heartbeat that has just arrived is recent." See bugs-membership.md.
+- "A heartbeat that has just arrived is recent." See bugs/membership.md.

@@ -4,7 +4,7 @@
 
 Quotas lived in memory. After a restart a target did not know what it had promised, and each race that
 followed had received a rule of its own: three freeze conditions, and retained, estimated, inherited
-and withdrawn quotas ([bugs-replication](bugs-replication.md)). Two races were still open, and nothing
+and withdrawn quotas ([bugs-replication](bugs/replication.md)). Two races were still open, and nothing
 checked a write against the quota. An overcommitted log waited for ever, with the discards behind it.
 
 Each of these was reproduced at a6518d9:

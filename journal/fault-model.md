@@ -1,6 +1,6 @@
 # Histories that no design can tell apart
 
-The [fault model](../docs/guarantees.md#fault-model) has one assumption for each case below. In each, two histories leave the same state on every node that can be asked, and need different answers.
+The [fault model](../docs/reference/guarantees.md#fault-model) has one assumption for each case below. In each, two histories leave the same state on every node that can be asked, and need different answers.
 The arguments are model-labelled.
 
 | Case | One history | The other | Why it is an assumption |

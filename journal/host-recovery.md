@@ -64,7 +64,7 @@ A sequential writer therefore pays 22 to 43%, and gains nothing from these store
 
 ## Outage
 
-[attachments.md](../docs/attachments.md#speed) has the figures. The drain overlaps the dead process's lease, whose end the fence awaits anyway,
+[attachments.md](figures/handovers.md#speed) has the figures. The drain overlaps the dead process's lease, whose end the fence awaits anyway,
 so 152 MiB of dirty data add only 0.1 s.
 
 ## libvirt

@@ -59,7 +59,7 @@ was not traced. The migration pause now includes `handover`, whereas the takeove
 
 ## The generational store on the disk
 
-Three alternating runs of 60 s with [`bench/run-fleet --no-read-back`](../docs/benchmarks.md#the-main-job-in-one-command). Steal
+Three alternating runs of 60 s with [`bench/run-fleet --no-read-back`](../docs/reference/benchmarks.md#the-main-job-in-one-command). Steal
 time was at most 0.21 cores, and the generator's lag at most 0.34 ms at p99. No node was fenced or excluded.
 
 | | Release 0.1.0 | Commit `f163d2b` | Target |
@@ -99,7 +99,7 @@ These figures are older. Unless a row names a commit, they and the variants are 
 | 150,000, half size | 6 | 2.2 | 5.2 | 7.2 | 9.1, 5.9 |
 | 200,000, in memory | 6 | 3.6 | 22 | 37 | 10.5, 6.0 |
 
-![Saved-write latency against the achieved rate, before the generational store](../docs/latency.svg)
+![Saved-write latency against the achieved rate, before the generational store](figures/latency.svg)
 
 ### Variants
 
@@ -156,7 +156,7 @@ time fell, so only adjacent runs compare. The targets of 1.5 ms and of 1.3 times
 
 ## Earlier runs on the disk
 
-[Performance](../docs/performance.md) has the alternating runs of d2ddd903 and 328edd5, which replace these.
+[Performance](figures/main-job.md) has the alternating runs of d2ddd903 and 328edd5, which replace these.
 
 Series of three runs, with `bench/run-fleet DIR --rate RATE --no-read-back`. Both commits predate `328edd5` and the CPU placement.
 

@@ -33,7 +33,7 @@ a map block that another host held exclusively, and a release needs a commit. Th
 
 Known gap: a primary that starts alone cannot tell which of its recovered records have one copy. A
 direct write among them is readable before it is acknowledged. That later broke
-linearizability in a long fault run, and is fixed (bugs-shard.md).
+linearizability in a long fault run, and is fixed (bugs/shard.md).
 
 ## Drain
 

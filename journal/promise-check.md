@@ -172,13 +172,13 @@ links, and the pacing of a scrub.
 | 2c2250e | One machine, 15 minutes, seed 102 | 355 | 2,836,078 | 426 | 0 | None |
 | 2c2250e | Seeds 4,000,001 to 4,100,002 | 2,126,153 | 315,019,748 | 433,650 | 0 | None |
 
-[bugs-replication](bugs-replication.md) has the causes of the three failures.
+[bugs-replication](bugs/replication.md) has the causes of the three failures.
 
 | Seed | Violation | State at 2c2250e |
 |---|---|---|
 | 2033239 | A pending hand-over made a target with an old disk the primary, which lost saved writes (P1, P2). | Fixed by 31634a9. The seed reaches the same state, and the old disk is excluded. |
 | 3057759 | An old disk passed the proof by hosts and overwrote its running peer, which lost saved writes (P1, P2). | Fixed by 2c2250e; the seed waits for `force`, and loses nothing. With the peer down, the documented limit remains. |
-| 3049439 | Two full stores never became redundant again. No data was lost. | Open at that commit; fixed later ([bugs-replication](bugs-replication.md#a-lowered-quota-was-released-before-the-backup-knew)). |
+| 3049439 | Two full stores never became redundant again. No data was lost. | Open at that commit; fixed later ([bugs-replication](bugs/replication.md#a-lowered-quota-was-released-before-the-backup-knew)). |
 
 Each failure occurred once in 300,000 seeds, and the hand-over's bug had passed an earlier range of
 100,000. One clean range therefore does not exclude further bugs of that rarity. No run of real
@@ -245,7 +245,7 @@ No node crashed. A proxy stalled twice, and no fence needed that excuse. On the 
 31 minutes include three intervals between fault plans, the longest of 102 s; `check` ended with
 0 problems and 7 of 7 equal shards.
 
-**Seed 22857239 was open at that commit; f3c855c [fixes its cause](bugs-replication.md#a-late-exclusion-hid-the-only-current-copy).**
+**Seed 22857239 was open at that commit; f3c855c [fixes its cause](bugs/replication.md#a-late-exclusion-hid-the-only-current-copy).**
 A counter reads 93 after the increments to 94 and 95 were acknowledged. The
 times are from its log and from gdb, with an unchanged trace hash:
 
@@ -270,7 +270,7 @@ only at 28.40, after replication had resumed. Neither the product nor the checke
 Since a524d52 the code has gained the fix of that seed, a fence for a holder whose sessions keep being
 reset, and four changes against false exclusions. Two other seeds had shown errors in the tests, so one
 rule of [both checkers](single-writer.md#a-failed-write-outdated-a-read-an-error-in-the-test) and the
-[simulator's override](bugs-membership.md#the-run-forced-the-target-with-the-older-log-an-error-in-the-test)
+[simulator's override](bugs/membership.md#the-run-forced-the-target-with-the-older-log-an-error-in-the-test)
 changed before this check.
 
 Another reader who wrote none of the code compared the requirements and the manual with

@@ -26,7 +26,7 @@ Only the last one was built. The others were rejected by reading the code.
 | The host reports such a primary as unreachable | If the primary's link resets every host, only the one with a large message reports it, and is fenced. If every host that reconnects reports it, periodic resets become a permanent outage, during which no dead host is fenced. |
 | The primary detects the stall and tells the host | Chosen. Only the primary sees the other hosts' sessions, and only the host knows whether a reply has arrived and which callbacks wait for it. |
 
-[locks.md](../docs/locks.md#repeated-resets) states the rule. `StallNotice` is a message, not a field of
+[locks.md](rules/locks.md#repeated-resets) states the rule. `StallNotice` is a message, not a field of
 `Welcome`, so traffic without a stall is unchanged: seeds 1 to 40 have the same trace hashes as before.
 A host of an earlier build rejects the message, and so gets no session after a stall.
 

@@ -70,7 +70,7 @@ wrong answer or false fence was found. One change had made a shard wait for ever
 **A link that delivered only keepalives was never excluded** (a8bc348). The writes of another shard in the
 backup's log counted as progress, although the backup had received no record.
 `Overload.LinkThatDeliversNoRecordWithinTheTimeoutEndsInAnExclusion` saw no commit and no exclusion in
-120 s. [bugs-replication.md](bugs-replication.md) has the fix.
+120 s. [bugs/replication.md](bugs/replication.md) has the fix.
 
 ### Is a failed target still excluded?
 

@@ -79,7 +79,7 @@ This one came from the simulator during the review: one seed in 2,400. The readi
 - **Fix.** The host asks the primary before it first writes a disk header or a map block, the only
   blocks without another bound. That costs one round trip per disk and per 1,020 MiB of its size,
   and no commit. The primary counts the blocks that it has admitted until they are stored. Hosts
-  reclaim them after a failover (`bugs-shard.md`).
+  reclaim them after a failover (`bugs/shard.md`).
 
 ## A joiner without enough quota gave no reason
 

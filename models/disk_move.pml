@@ -1,5 +1,5 @@
 // A disk moves from the source pair to the destination pair while a client writes it
-// (docs/moving-disks.md). Each pair ends the mover's epoch separately and at any step, which
+// (journal/rules/moves.md). Each pair ends the mover's epoch separately and at any step, which
 // releases the mover's locks there and refuses its later changes. Another host settles whatever it
 // finds, and a user may delete the disk. A content is the number of the last acknowledged write.
 //

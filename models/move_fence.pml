@@ -1,5 +1,5 @@
 // `host fence` fences the pairs in any order, while the host rejoins them and moves a disk with its
-// client between them (docs/moving-disks.md). The client must be stale when the command returns.
+// client between them (journal/rules/moves.md). The client must be stale when the command returns.
 //
 // variant: NO_REPEAT the command does not repeat after a move in an epoch that is not revoked
 // variant: NO_EPOCH_CHECK a client is transferred although the destination's epoch has ended

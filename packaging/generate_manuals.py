@@ -22,7 +22,7 @@ The configuration of the systemd units and of the fence agent.
 Examples of the configuration and of a libvirt domain, and alert rules for Prometheus.
 .TP
 .I /usr/share/doc/fencevol/docs/
-The manual. Start with deployment.md.
+The manual. Start with README.md.
 .SH SEE ALSO
 .BR fencevol (1),
 .BR fencevol\-bench (1),

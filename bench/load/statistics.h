@@ -9,7 +9,7 @@
 
 namespace fencevol::bench {
 
-// docs/benchmarks.md defines each class.
+// docs/reference/benchmarks.md defines each class.
 enum class LatencyClass : uint8_t {
   read,
   cold_read,

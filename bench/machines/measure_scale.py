@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures a local cluster of many small hosts: its start, each role's idle cost, and failovers.
 
-Each host has one disk open. Prints one line for each step. docs/benchmarks.md describes the method.
+Each host has one disk open. Prints one line for each step. See journal/rules/generator.md.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 """Runs one machine's part of the workload `fleet` on a temporary cluster of several machines.
 
 Start it on every machine, with the same options except for --machine. The coordinator prints the
-results. docs/benchmarks.md describes the method.
+results. docs/reference/benchmarks.md describes the method.
 """
 
 import argparse

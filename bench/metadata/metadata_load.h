@@ -1,5 +1,5 @@
 // Contention on the volume's own metadata: in each phase, one client on every host performs the
-// same kind of operation. docs/benchmarks.md describes the phases.
+// same kind of operation. journal/rules/generator.md describes the phases.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The result of a run as JSON, and its rendering as text. docs/benchmarks.md lists the fields.
+// The result of a run as JSON, and its rendering as text; see docs/reference/benchmarks.md.
 #pragma once
 
 #include "bench/tool/disk_probe.h"

@@ -1,5 +1,5 @@
 // A load whose steps come from the standard input, so that a script can keep the generators of
-// several machines in step. docs/benchmarks.md lists the lines.
+// several machines in step. journal/rules/generator.md lists the lines.
 #pragma once
 
 #include "bench/tool/session.h"

@@ -16,7 +16,7 @@ reservation, chosen before the extent has a disk.
 | A second map block that hosts lock and journal | Twice the pins and deltas in every first write, and two blocks that a lost journal can leave unequal |
 | **The primary adds a mirror to the record that writes the block** | Chosen. Locks, journal and replay are unchanged, and a stored mirror is always current |
 
-**Fix.** Maps and both copies of stamps have [mirrors](../../docs/repair.md#mirrors). In a data shard the host writes the mirror first, so no data
+**Fix.** Maps and both copies of stamps have [mirrors](../rules/repair.md#mirrors). In a data shard the host writes the mirror first, so no data
 exists under a stamp that the mirror lacks, and a resync treats a mirror that arrives alone like its block. A full store creates no
 mirror, and unmaps one that an uncommitted record may have created. `check --repair` adds the mirrors of existing blocks.
 

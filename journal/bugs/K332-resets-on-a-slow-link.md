@@ -7,7 +7,7 @@ Found by the simulator (seeds 4040361 and 4041403 at commit 7a814bc).
 
 **Cause.** The test was wrong. The fault of repeated resets assumed that each session outlasts the largest message. Here the connection, `Hello`, `Welcome` and the
 reclaim took longer than a session on average. In the first seed the host had no session on that target for the last 4 s before its fence. To the primary that is a cut,
-and [locks.md](../../docs/locks.md#repeated-resets) has such a holder reported after `fence_timeout`.
+and [locks.md](../rules/locks.md#repeated-resets) has such a holder reported after `fence_timeout`.
 
 **Fix.** An interval between two resets counts as a silence of the host if it is shorter than two mean round trips of that link. A fence still needs 1 s of silence in the 2.5 s before it.
 

@@ -4,7 +4,7 @@ Found by a model that tested the operator's tools, at commit a0af5dc.
 
 **How it showed.** With `min_copies = 2` and one target stopped, the 17th read of a single-writer disk waited, although the manual said that reads complete. It completes when the target is in sync again.
 
-**Cause.** That read needs a [read barrier](../../docs/disks.md#outdated-reads), which is a commit of the disk's header. The barrier revokes the writer's permission, so that its next write shows in the header.
+**Cause.** That read needs a [read barrier](../rules/disks.md#outdated-reads), which is a commit of the disk's header. The barrier revokes the writer's permission, so that its next write shows in the header.
 
 **Open.** Two versions of `WriterPermit::commit_read_barrier` were built that skip the commit below `min_copies`. Each ran on a local cluster with an older writer on another host.
 The reader completed 40 reads during the outage, and wrote after the resync.

@@ -1,4 +1,4 @@
-<!-- A libvirt domain with the fencevol disk vm-1. Export names are /DOMAIN/DISK; see docs/libvirt.md. -->
+<!-- A libvirt domain with the disk vm-1. Export names are /DOMAIN/DISK; see docs/guide/libvirt.md. -->
 <domain type='kvm'>
   <name>vm-1</name>
   <memory unit='GiB'>2</memory>

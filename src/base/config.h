@@ -1,4 +1,4 @@
-// The parsed cluster configuration. docs/configuration.md describes each key.
+// The parsed cluster configuration. docs/reference/configuration.md describes each key.
 #pragma once
 
 #include <map>
@@ -22,7 +22,7 @@ struct HostSettings {
 
   uint64_t cache_size = 4 * gibibyte;
   uint64_t dirty_limit = 2 * gibibyte;  // Half of cache_size unless it is set.
-  // An attachment with an older unsaved write cannot resume after a fence (journal/resumption.md).
+  // An attachment with an unsaved write cannot resume after a fence (journal/host-recovery.md).
   Duration dirty_timeout = 100ms;
   Duration checkpoint_timeout = 5s;
   // Uncommitted bytes that the busy disks of a host may have sent to one shard.

@@ -1,4 +1,4 @@
-// The configuration of one pair (docs/pairs.md). Each pair is a complete cluster of two targets,
+// The configuration of one pair (docs/guide/pairs.md). A pair is a complete cluster of two targets,
 // which shares only the monitor and host processes with the other pairs.
 #pragma once
 

@@ -1,4 +1,4 @@
-// The release that a process runs; see docs/upgrades.md.
+// The release that a process runs; see docs/guide/upgrades.md.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// Versions of the messages between nodes. docs/wire-versions.md has the rules for adding one.
+// Versions of the messages between nodes. docs/internals/formats.md has the rules for adding one.
 #pragma once
 
 #include <cstdint>

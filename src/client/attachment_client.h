@@ -1,4 +1,4 @@
-// The attachment commands of one host; see docs/attachments.md. Each call blocks and uses its own
+// A host's attachment commands (docs/reference/attachments.md). Each call blocks and uses its own
 // connection, so threads may share a client.
 #pragma once
 

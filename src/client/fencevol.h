@@ -1,5 +1,5 @@
 /* libfencevol: I/O, advisory range locks and atomic updates on a fencevol disk, through the NBD
- * socket of a host on the same machine. docs/applications.md states the guarantees.
+ * socket of a host on the same machine. docs/reference/library.md states the guarantees.
  *
  * Every function except fencevol_close() may be called from several threads at once. A handle
  * belongs to the process that opened it: a child of fork() must not use it. The library installs no

@@ -1,4 +1,4 @@
-// The stored format of a host's journal; docs/disks.md describes it.
+// The stored format of a host's journal; docs/internals/metadata.md describes it.
 //
 // A journal is a byte stream that starts anew with each host epoch. Block number `sequence` of the
 // stream is stored in slot `sequence % ring size` of the host's ring. The stream is a series of

@@ -1,5 +1,5 @@
 // The hashes of the disk names of one pair. The monitors keep them in the view, so that hosts can
-// rule that pair out while its targets are down (docs/pairs.md, models/name_filter.pml).
+// rule that pair out while its targets are down (journal/rules/pairs.md, models/name_filter.pml).
 #pragma once
 
 #include <optional>

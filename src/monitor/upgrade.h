@@ -1,4 +1,4 @@
-// The end of a rolling upgrade; see docs/upgrades.md. It does no I/O.
+// The end of a rolling upgrade; see docs/guide/upgrades.md. It does no I/O.
 #pragma once
 
 #include "monitor/monitor_admin.h"

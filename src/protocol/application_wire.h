@@ -1,5 +1,5 @@
 // The private extension of NBD for application locks and atomic operations, which
-// docs/applications.md describes. Header-only: the client library includes it as well.
+// docs/reference/library.md describes. Header-only: the client library includes it as well.
 #pragma once
 
 #include "protocol/nbd_wire.h"

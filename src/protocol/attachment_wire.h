@@ -1,4 +1,4 @@
-// The private NBD option that manages attachments, which docs/attachments.md describes.
+// The private NBD option that manages attachments, which docs/reference/attachments.md describes.
 // Header-only: the client library includes it as well.
 #pragma once
 

@@ -1,4 +1,4 @@
-// The messages between a host and the primary of one shard. docs/locks.md describes the exchanges.
+// The messages between a host and the primary of one shard; see docs/internals/locks.md.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-"""Runs the commands of docs/backup.md."""
+"""Runs the commands of docs/guide/backups.md."""
 
 import re
 import subprocess
@@ -11,7 +11,7 @@ from manual import replace_socket_path
 def run_manual_step(
     cluster: Cluster, disk: str, step_index: int, directory: Path, keeps_snapshots: bool = False
 ) -> None:
-    text = (REPOSITORY / "docs/backup.md").read_text()
+    text = (REPOSITORY / "docs/guide/backups.md").read_text()
     script = re.findall(r"```sh\n(.*?)```", text, re.DOTALL)[step_index]
     script = replace_socket_path(script.replace("vm-1@", f"{disk}@"), cluster.hosts[1].socket_path)
     if keeps_snapshots:

@@ -1,4 +1,4 @@
-"""Backups of snapshots with stock tools, by the commands of docs/backup.md."""
+"""Backups of snapshots with stock tools, by the commands of docs/guide/backups.md."""
 
 import json
 import os

@@ -94,6 +94,8 @@ def run_recipe(cluster, recipe, socket_path, wrapper=()):
     variables = [f"PATH={BIN_DIRECTORY}:/usr/bin:/bin", f"FENCEVOL_CONFIG={cluster.config_path}"]
     command = ["env", "--chdir", cluster.scratch_directory, *variables, "image=vm-1.qcow2"]
     script = replace_socket_path(recipe, socket_path)
+    # The qcow2 file replaces a Ceph image.
+    script = re.sub(r"-f raw (.*)rbd:\S+", r"-f qcow2 \1vm-1.qcow2", script)
     return run_command(*command, *wrapper, "sh", "-c", script, check=False)
 
 

@@ -113,7 +113,7 @@ def test_every_node_serves_valid_and_documented_metrics(shared_cluster, host):
     run_command("promtool", "check", "rules", ALERT_RULES)
     alert_metrics = set(METRIC_NAME.findall(ALERT_RULES.read_text().partition("groups:")[2]))
     assert alert_metrics - set(METRIC_NAME.findall(all_text)) == set()
-    documented = set(METRIC_NAME.findall((REPOSITORY / "docs/monitoring.md").read_text()))
+    documented = set(METRIC_NAME.findall((REPOSITORY / "docs/reference/metrics.md").read_text()))
     assert set(re.findall(r"# TYPE (\w+)", all_text)) - documented == set()
 
 

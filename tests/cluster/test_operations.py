@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, each while clients save and verify data."""
+"""The procedures of docs/guide/maintenance.md, each while clients save and verify data."""
 
 import json
 import shutil

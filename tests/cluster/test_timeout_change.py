@@ -1,4 +1,4 @@
-"""A rolling restart with other timeouts, as docs/operations.md describes it."""
+"""A rolling restart with other timeouts, as docs/guide/maintenance.md describes it."""
 
 import time
 

@@ -1,4 +1,4 @@
-"""Checks a history against the promises of docs/guarantees.md. It knows nothing of the design."""
+"""Checks a history against docs/reference/guarantees.md. It knows nothing of the design."""
 
 from application_checker import check_applications
 from history import SINGLE_WRITER_PREFIX, History

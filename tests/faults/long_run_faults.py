@@ -261,7 +261,7 @@ class FaultInjector:
         shutil.copytree(self._scenario.get_data_directory(node), path, dirs_exist_ok=True)
 
     def _replace_machine(self) -> None:
-        """Follows docs/operations.md for an empty machine at a new address."""
+        """Follows docs/guide/maintenance.md for an empty machine at a new address."""
         scenario, cluster = self._scenario, self._scenario.cluster
         if self._remove_redundant_server(node := self._draw_server()):
             self._are_proxies_bypassed = True

@@ -1,4 +1,4 @@
-"""The procedures of docs/failures.md for a node that waits."""
+"""The procedures of docs/guide/troubleshooting.md for a node that waits."""
 
 import shutil
 

@@ -35,7 +35,7 @@ def get_nbd_options(
 
 
 def get_disk_options(host: Node, disk: str, reconnect_delay: float = GUEST_TIMEOUT) -> list[str]:
-    """Returns the QEMU options of docs/deployment.md, except that errors reach the guest."""
+    """Returns the QEMU options of docs/guide/vms.md, except that errors reach the guest."""
     return [
         "-blockdev",
         get_nbd_options(host, disk, "root", reconnect_delay),

@@ -15,7 +15,7 @@ from libvirt_daemon import run_libvirt_daemon
 from manual import find_manual_commands, replace_socket_path
 
 QEMU_COMMANDS = find_manual_commands("^qemu-system")
-ATTACH_COMMAND = find_manual_commands("^TOKEN=")["deployment-0"]
+ATTACH_COMMAND = find_manual_commands("^TOKEN=")["vms-0"]
 
 
 @contextlib.contextmanager

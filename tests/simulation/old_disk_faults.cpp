@@ -81,7 +81,7 @@ bool may_lack_commit_of_sole_copy(const ClusterStatus& status, TargetId target, 
 }
 
 // Returns nothing while `status` shows neither that the target's disk is refused, in the words for
-// which docs/failures.md advises to put the current disk back, nor that every shard serves.
+// which the manual advises to put the current disk back, nor that every shard serves.
 std::optional<bool> is_disk_refused(const ClusterStatus& status, const ClusterNode& target) {
   for (uint32_t shard = 0; shard < status.shards.size(); ++shard) {
     const std::string& reason = status.shards[shard].waiting_reason;

@@ -1,4 +1,4 @@
-// The operator's procedure for an only in-sync target that has lost its disk (docs/failures.md).
+// The procedure for an only in-sync target that has lost its disk (docs/guide/troubleshooting.md).
 //
 // A target can lose its disk just as the monitors make it the only in-sync copy. It has then
 // committed nothing alone, but the cluster must wait for the operator and say why (I16).

@@ -1,6 +1,6 @@
 // Measures the index memory and the restart time of a store that is larger than the disk. The store
 // is a sparse file with a real checkpoint stream and log, but without the data that the checkpoint
-// refers to. See docs/performance-scale.md.
+// refers to. See journal/figures/scale.md.
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-// Measures stores on a real disk, without the network. See docs/store.md.
+// Measures stores on a real disk, without the network. See docs/internals/store.md.
 #include <CLI/CLI.hpp>
 
 #include "base/check.h"

@@ -1,4 +1,4 @@
-// The stream of `snapshot export` and `snapshot import`. docs/backup.md has its format.
+// The stream of `snapshot export` and `snapshot import`. docs/internals/formats.md has its format.
 #pragma once
 
 #include <variant>

@@ -1,4 +1,4 @@
-// `fencevol upgrade finalize`; see docs/upgrades.md.
+// `fencevol upgrade finalize`; see docs/guide/upgrades.md.
 #pragma once
 
 #include "cli/admin_client.h"

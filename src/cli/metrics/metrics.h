@@ -1,4 +1,4 @@
-// The Prometheus metrics of a node. docs/monitoring.md lists them.
+// The Prometheus metrics of a node. docs/reference/metrics.md lists them.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// The program `fencevol`. docs/commands.md describes each command.
+// The program `fencevol`. docs/reference/commands.md describes each command.
 #include "cli/program/command_line.h"
 
 int main(int argument_count, char** arguments) {

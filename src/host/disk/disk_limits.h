@@ -1,4 +1,4 @@
-// The rates that the clients of a disk may use on each host (docs/disks.md).
+// The rates that the clients of a disk may use on each host (docs/guide/vms.md).
 #pragma once
 
 #include <optional>

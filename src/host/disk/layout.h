@@ -1,4 +1,4 @@
-// The stored structures of the metadata shard and their addresses; docs/disks.md describes them.
+// The stored structures of the metadata shard and their addresses; see docs/internals/formats.md.
 // Each structure is the encoded payload of one block, and all zeros is its empty state.
 // make_substitute() returns a value that is safe to use in place of a damaged block of `version`.
 #pragma once

@@ -1,4 +1,4 @@
-// The copy of the client registry that outlives the host process; docs/nbd.md has the format.
+// The copy of the client registry that outlives the host process; see journal/rules/clients.md.
 #pragma once
 
 #include <map>

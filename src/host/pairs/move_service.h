@@ -1,5 +1,5 @@
 // Moves disks between pairs, and settles the moves that a failure has interrupted
-// (docs/moving-disks.md, models/disk_move.pml).
+// (journal/rules/moves.md, models/disk_move.pml).
 #pragma once
 
 #include "host/disk/move/move_record.h"

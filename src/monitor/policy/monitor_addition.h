@@ -1,4 +1,4 @@
-// Adds monitors to a running cluster, one for each view; see docs/membership.md#added-monitors.
+// Adds monitors to a running cluster, one for each view; see docs/internals/membership.md.
 #pragma once
 
 #include "monitor/policy/reconfiguration.h"

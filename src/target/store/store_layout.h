@@ -1,5 +1,5 @@
 // The division of a store into regions and segments, and the space that each use may take.
-// docs/store.md describes the format.
+// docs/internals/formats.md describes the format.
 #pragma once
 
 #include <algorithm>

@@ -1,5 +1,5 @@
 // Takes a large cluster through each change of membership, and prints the CPU time that the phases
-// take. FENCEVOL_HOST_COUNT sets the size; docs/performance-scale.md has the results.
+// take. FENCEVOL_HOST_COUNT sets the size; journal/figures/scale.md has the results.
 #include <ctime>
 
 #include "base/counters.h"

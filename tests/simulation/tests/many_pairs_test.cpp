@@ -1,5 +1,5 @@
 // Takes a large cluster of several pairs through each kind of failure, and prints what the phases
-// cost. FENCEVOL_HOST_COUNT and FENCEVOL_PAIR_COUNT set the size; docs/performance-scale.md has the
+// cost. FENCEVOL_HOST_COUNT and FENCEVOL_PAIR_COUNT set the size; journal/figures/scale.md has the
 // results.
 #include <gtest/gtest.h>
 

@@ -197,7 +197,7 @@ TEST(ConfigTest, FormattedDocumentParsesToTheSameValues) {
 
 TEST(ConfigTest, EveryKeyIsDocumented) {
   const std::string page =
-      read_text_file(FENCEVOL_SOURCE_DIRECTORY "/docs/configuration.md").value();
+      read_text_file(FENCEVOL_SOURCE_DIRECTORY "/docs/reference/configuration.md").value();
   for (const std::string& key : list_config_keys()) {
     EXPECT_NE(page.find("| `" + key + "` |"), std::string::npos) << key;
   }

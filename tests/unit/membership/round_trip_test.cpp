@@ -1,4 +1,4 @@
-// The longest round trip to and between the monitors that docs/membership.md allows.
+// The longest round trip to and between the monitors that docs/internals/membership.md allows.
 #include "cluster/floor_client.h"
 #include "unit/membership/test_cluster.h"
 

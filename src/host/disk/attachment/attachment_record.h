@@ -1,4 +1,4 @@
-// What a disk's header stores about its attachments. docs/attachments.md has the rules.
+// What a disk's header stores about its attachments. docs/reference/attachments.md has the rules.
 #pragma once
 
 #include <algorithm>

@@ -1,5 +1,5 @@
 // A catalog entry, which names a disk or a snapshot and owns one slot. The slot's extent map is the
-// entry's layer. docs/snapshots.md describes how layers form chains.
+// entry's layer. docs/internals/metadata.md describes how layers form chains.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,5 @@
 // The requests for snapshots and clones, as DiskManager and host/host_admin.h take them.
-// Each name of a snapshot is DISK@SNAPSHOT. docs/snapshots.md has the rules.
+// Each name of a snapshot is DISK@SNAPSHOT. docs/reference/snapshots.md has the rules.
 #pragma once
 
 #include <cstdint>

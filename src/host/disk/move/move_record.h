@@ -1,4 +1,4 @@
-// What the catalog stores about a disk's move to another pair; see docs/moving-disks.md.
+// What the catalog stores about a disk's move to another pair; see journal/rules/moves.md.
 #pragma once
 
 #include "base/identifiers.h"
