@@ -305,9 +305,18 @@ TEST(SnapshotCrashTest, EachNameKeepsItsContentAndNoExtentLeaks) {
   }
 }
 
+enum class ModificationKind : uint8_t { write, zeroing, atomic };
+
+class MergeCrash : public testing::TestWithParam<ModificationKind> {};
+
+INSTANTIATE_TEST_SUITE_P(Kinds, MergeCrash,
+                         testing::Values(ModificationKind::write, ModificationKind::zeroing,
+                                         ModificationKind::atomic));
+
 // The merge empties the head's extent before it replaces it, so after its crash the head lacks
 // blocks that it had when a modification began.
-TEST(MergeCrash, PartialModificationsKeepTheRestOfTheirBlocks) {
+TEST_P(MergeCrash, PartialModificationsKeepTheRestOfTheirBlocks) {
+  const ModificationKind kind = GetParam();
   constexpr uint64_t offset = block_size - 8;
   bool has_emptied_head = false;
   // Each round starts the modification later, until it follows the merge's crash.
@@ -319,8 +328,8 @@ TEST(MergeCrash, PartialModificationsKeepTheRestOfTheirBlocks) {
     DiskHandle& handle = cluster.open_disk(0, "a");
     ASSERT_TRUE(cluster.write_bytes(handle, 2 * uint64_t{block_size}, Bytes(block_size, 2)));
     cluster.flush_disk(handle);
-    const bool is_zeroing = round % 2 == 1;
-    const Bytes data(16, is_zeroing ? 0 : 3);
+    const Bytes data(kind == ModificationKind::atomic ? 8 : 16,
+                     kind == ModificationKind::zeroing ? 0 : 3);
     Bytes expected(2 * size_t{block_size}, 1);
     std::ranges::copy(data, &expected[offset]);
 
@@ -333,7 +342,15 @@ TEST(MergeCrash, PartialModificationsKeepTheRestOfTheirBlocks) {
     has_emptied_head = cluster.simulator.run_until(is_head_emptied, round * 200us);
     std::optional<Status> status;
     const auto done = [&](Status result) { status = std::move(result); };
-    is_zeroing ? handle.zero(offset, data.size(), true, done) : handle.write(offset, data, done);
+    if (kind == ModificationKind::write) {
+      handle.write(offset, data, done);
+    } else if (kind == ModificationKind::zeroing) {
+      handle.zero(offset, data.size(), true, done);
+    } else {
+      handle.execute_atomic(
+          offset, CompareAndWrite{Bytes(data.size(), 1), data},
+          [&](const Result<uint64_t>& result) { done(result.map([](uint64_t) {})); });
+    }
     ASSERT_TRUE(cluster.simulator.run_until(is_head_emptied));
     cluster.fence_host(1);
     ASSERT_TRUE(cluster.simulator.run_until([&] { return status.has_value(); }) && *status);
