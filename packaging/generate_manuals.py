@@ -35,7 +35,9 @@ def read_output(*command: str) -> str:
 
 
 def escape_text(text: str) -> str:
-    return r"\&" + " ".join(text.split()).replace("\\", r"\e").replace("-", r"\-")
+    escaped = " ".join(text.split()).replace("\\", r"\e").replace("-", r"\-")
+    # A list of choices has no spaces, so `\:` permits a line break after each comma.
+    return r"\&" + re.sub(r",(?=\w)", r",\\:", escaped)
 
 
 def format_item(term: str, description: str) -> str:
