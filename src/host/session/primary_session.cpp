@@ -249,35 +249,38 @@ bool PrimarySession::needs_spare_stream() const {
 // The holder of an advisory lock reports progress without knowing that it is awaited.
 bool PrimarySession::can_skip_ping() {
   return std::cmp_less(skipped_ping_count_ + 1, get_rate_divisor(host_count_)) &&
-         shard_ != metadata_shard && is_established_ && unanswered_ping_count_ == 0 &&
-         connection_ping_count_ == 0 && delegate_.is_idle();
+         shard_ != metadata_shard && is_established_ && delegate_.is_idle();
 }
 
 void PrimarySession::check_liveness() {
   ping_timer_->start(ping_interval_);
-  if (can_skip_ping()) {
+  // Also after an unanswered ping: the primary may be saturated, and more pings would keep it so.
+  const bool is_skipped = can_skip_ping();
+  skipped_ping_count_ = is_skipped ? skipped_ping_count_ + 1 : 0;
+  if (is_skipped) {
     increment_counter<"volume.idle_ping_skipped">();
-    ++skipped_ping_count_;
-    return;
+    if (unanswered_ping_count_ == 0 && connection_ping_count_ == 0) {
+      return;
+    }
   }
-  skipped_ping_count_ = 0;
   unanswered_ping_count_ = std::min(unanswered_ping_count_ + 1, 1 << 20);
   if (is_established_ && connection_->get_stream().take_input_activity()) {
     keep_connection();
   }
-  const bool is_in_handshake = connection_ && !connection_->get_stream().is_established();
-  const Duration timeout =
-      is_established_ ? silence_timeout
-                      : handshake_backoff.get_limit(is_in_handshake ? handshake_timeout_count_ : 0);
+  // The first Pong may take as long as the Welcome.
+  const Duration timeout = std::max(is_established_ ? silence_timeout : Duration{},
+                                    handshake_backoff.get_limit(handshake_timeout_count_));
   if (connection_ && connection_ping_count_++ * ping_interval_ >= timeout) {
-    handshake_timeout_count_ += is_in_handshake ? 1 : 0;
+    handshake_timeout_count_ += is_established_ ? 0 : 1;
     record_silent_session();
     disconnect();
   } else if (connection_ping_count_ * ping_interval_ > context_.node.settings.fence_timeout / 2 &&
              needs_spare_stream()) {
     spare_streams_.start_attempts({*primary_address_, get_shard_channel(shard_)}, host_count_);
   }
-  send_message(delegate_.make_ping());
+  if (!is_skipped) {
+    send_message(delegate_.make_ping());
+  }
   open_standby_streams();
 }
 

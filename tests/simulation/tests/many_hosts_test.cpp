@@ -120,5 +120,22 @@ TEST_F(LargePair, IdleSessionsSkipPingsAndAWaiterStillGetsASilentHolderFenced) {
   cluster.start_node(get_host(0));
 }
 
+TEST_F(LargePair, IdleSessionsSendNoMorePingsToALatePrimary) {
+  simulator.run_for(2s);
+  const auto set_latency = [this](Duration latency) {
+    for (const ClusterNode* target : cluster.get_nodes(Role::target)) {
+      for (const ClusterNode* host : cluster.get_nodes(Role::host)) {
+        network.get_link(target->machine, host->machine).conditions = {latency, latency};
+      }
+    }
+  };
+  set_latency(350ms);
+  const uint64_t initial_count = named_counter<"volume.idle_ping_skipped">;
+  simulator.run_for(2s);
+  EXPECT_GE(named_counter<"volume.idle_ping_skipped"> - initial_count,
+            5 * 128 * cluster.get_config().data_shard_count);
+  set_latency(100us);
+}
+
 }  // namespace
 }  // namespace fencevol
