@@ -9,7 +9,9 @@
 namespace fencevol {
 namespace {
 
-// The cluster is slow if at least two hosts, and one in this many, report a scheduling delay.
+// One late host proves nothing, because it may be the one that fails.
+constexpr size_t min_late_host_count = 2;
+// The whole cluster is slow if one host in this many reports a scheduling delay.
 constexpr size_t hosts_per_late_host = 8;
 // The delays of starved hosts are unequal, so one may be this many times later than those.
 constexpr int scheduling_delay_factor = 8;
@@ -31,7 +33,8 @@ class HostRules {
         longest_lease_ = std::max(longest_lease_, evidence_.hosts[index].get_lease_held_duration());
       }
     }
-    slowness_allowance_ = compute_slowness_allowance();
+    collect_scheduling_delays();
+    update_late_hosts();
     for (const Heartbeat* joiner : evidence_.joiners) {
       joiners_.emplace(joiner->find_host()->name, joiner);
     }
@@ -51,25 +54,68 @@ class HostRules {
     std::optional<ShardId> unresponsive_shard;
   };
 
-  // Many late hosts mean a slow cluster. Returns by how much that extends `fence_timeout`.
-  Duration compute_slowness_allowance() const {
+  Duration get_min_delay() const { return settings_.fence_timeout / 5; }
+
+  // Many delayed hosts mean a slow cluster. Fewer, but at least two, mean that those are slow.
+  void collect_scheduling_delays() {
     std::vector<Duration> delays;
     size_t active_count = 0;
     for (size_t index = 0; index < view_.hosts.size(); ++index) {
       const HostEvidence& host = evidence_.hosts[index];
       active_count += view_.hosts[index].state == HostState::active ? 1 : 0;
       if (view_.hosts[index].state == HostState::active && host.heartbeat != nullptr &&
-          host.heartbeat->scheduling_delay >= settings_.fence_timeout / 5) {
+          host.heartbeat->scheduling_delay >= get_min_delay()) {
         delays.push_back(host.heartbeat->scheduling_delay);
       }
     }
-    const size_t late_count = std::max<size_t>(2, active_count / hosts_per_late_host);
-    if (delays.size() < late_count) {
-      return {};
-    }
     std::ranges::sort(delays, std::greater());
-    const Duration limit = std::max(settings_.idle_fence_timeout - settings_.fence_timeout, {});
-    return std::min(scheduling_delay_factor * std::min(delays[late_count - 1], limit), limit);
+    const auto get_delay_reached_by = [&delays](size_t host_count) {
+      return delays.size() >= host_count ? delays[host_count - 1] : Duration{};
+    };
+    cluster_delay_ =
+        get_delay_reached_by(std::max(min_late_host_count, active_count / hosts_per_late_host));
+    confirmed_delay_ = get_delay_reached_by(min_late_host_count);
+  }
+
+  // The monitors hear it, so its process runs.
+  bool is_running(size_t index) const {
+    const Presence& presence = evidence_.hosts[index].presence;
+    return view_.hosts[index].state == HostState::active && !presence.is_disconnected &&
+           presence.silence < settings_.target_timeout;
+  }
+
+  void update_late_hosts() {
+    for (size_t index = 0; index < view_.hosts.size(); ++index) {
+      HostTimers& timers = round_.timers.hosts[index];
+      const HostHeartbeat* heartbeat = evidence_.hosts[index].find_heartbeat();
+      if (heartbeat != nullptr && is_running(index)) {
+        if (fence_reports_[index].unresponsive_shard ||
+            !std::ranges::all_of(heartbeat->report.shards, &HostShardReport::is_reachable)) {
+          timers.late_start_time = timers.late_start_time.value_or(evidence_.now);
+          timers.last_late_time = evidence_.now;
+        } else if (std::exchange(timers.late_start_time, std::nullopt)) {
+          round_.timers.host_recovery_time = evidence_.now;
+        }
+      }
+      late_host_count_ += was_recently_late(index) ? 1 : 0;
+    }
+  }
+
+  bool was_recently_late(size_t index) const {
+    const std::optional<TimePoint>& late_time = round_.timers.hosts[index].last_late_time;
+    return view_.hosts[index].state == HostState::active && late_time &&
+           evidence_.now - *late_time < settings_.fence_timeout;
+  }
+
+  // Hosts that are late together share a saturated machine or link, or are cut off together. Only
+  // behind a cut does none of them ever recover. journal/saturation.md has the reasons.
+  bool is_late_by_congestion(size_t index, Duration unresponsive_duration) const {
+    const TimePoint recovery_time =
+        std::max(round_.timers.host_recovery_time,
+                 round_.timers.hosts[index].late_start_time.value_or(evidence_.now));
+    return was_recently_late(index) && late_host_count_ >= min_late_host_count &&
+           evidence_.now - recovery_time < settings_.stall_timeout &&
+           unresponsive_duration + settings_.fence_timeout < settings_.idle_fence_timeout;
   }
 
   void collect_fence_reports() {
@@ -136,9 +182,17 @@ class HostRules {
     }
   }
 
-  // A process that has closed its connections is dead, however slow the cluster is.
+  // Returns by how much scheduling delays extend the host's `fence_timeout`. A process that has
+  // closed its connections is dead, however slow the cluster is.
   Duration get_slowness_allowance(const HostEvidence& host) const {
-    return host.presence.is_disconnected ? Duration{} : slowness_allowance_;
+    if (host.presence.is_disconnected) {
+      return {};
+    }
+    const bool is_delayed =
+        host.heartbeat != nullptr && host.heartbeat->scheduling_delay >= get_min_delay();
+    const Duration delay = is_delayed ? confirmed_delay_ : cluster_delay_;
+    const Duration limit = std::max(settings_.idle_fence_timeout - settings_.fence_timeout, {});
+    return std::min(scheduling_delay_factor * std::min(delay, limit), limit);
   }
 
   // Lost packets can silence one TCP connection for seconds, whereas a cut silences all connections
@@ -158,7 +212,8 @@ class HostRules {
     }
     const Duration unresponsive_duration = timers.unresponsive.update(
         fence_reports_[index].unresponsive_shard.has_value(), evidence_.now);
-    if (unresponsive_duration < get_slowness_allowance(host)) {
+    if (unresponsive_duration < get_slowness_allowance(host) ||
+        is_late_by_congestion(index, unresponsive_duration)) {
       return true;
     }
     return host.has_lease() && timers.unreachable_time &&
@@ -314,7 +369,9 @@ class HostRules {
   std::multimap<std::string_view, const Heartbeat*> joiners_;
   bool is_service_up_ = true;
   Duration longest_lease_{};
-  Duration slowness_allowance_{};
+  Duration cluster_delay_{};    // The scheduling delay that many hosts have reached.
+  Duration confirmed_delay_{};  // The one that min_late_host_count hosts have reached.
+  size_t late_host_count_ = 0;
 };
 
 }  // namespace

@@ -54,6 +54,9 @@ struct ShardTimers {
 struct HostTimers {
   ConditionTimer unresponsive;
   std::optional<TimePoint> unreachable_time;  // When the host last could not reach some primary.
+  // A host is late while it runs, but misses a primary's messages or shows it no progress.
+  std::optional<TimePoint> late_start_time;  // Empty while it is not late.
+  std::optional<TimePoint> last_late_time;
 };
 
 // Keeps shards from returning at once to a target that most hosts could not reach.
@@ -68,6 +71,7 @@ struct TargetTimers {
   ConditionTimer recovery;  // From TargetEntry::slow_part.
   TimePoint recovery_time;  // When that was last cleared.
   uint64_t relapse_count = 0;
+  Duration min_monitor_round_trip = Duration::max();
 };
 
 // What the policy carries between evaluations. A new leader starts with a new one.
@@ -87,6 +91,7 @@ struct PolicyTimers {
   TimePoint long_outage_time;   // The end of the last outage that restarts the silence timers.
   TimePoint short_outage_time;  // The end of the last one that exempts an unresponsive host.
   TimePoint floor_update_time;
+  TimePoint host_recovery_time;       // When a running host last stopped being late.
   std::vector<TimePoint> join_times;  // Indexed by HostId; zero for a join before this term.
   std::vector<HostTimers> hosts;      // Indexed by HostId.
   std::vector<ShardTimers> shards;

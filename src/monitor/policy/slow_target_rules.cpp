@@ -10,9 +10,10 @@ namespace fencevol {
 namespace {
 
 constexpr int min_latency_ratio = 10;
-// Of target_timeout: 17.5 and 50 ms by default.
+// Of target_timeout: 17.5, 50 and 7 ms by default.
 constexpr int slow_write_divisor = 40;
 constexpr int slow_round_trip_divisor = 14;
+constexpr int max_queueing_divisor = 100;
 // In multiples of target_timeout: 10.5 s, doubled at each relapse up to 5.6 min.
 constexpr int first_recovery_timeout_count = 15;
 constexpr int first_read_recovery_timeout_count = 2;  // A store probes its reads every second.
@@ -33,11 +34,16 @@ class SlowTargetRules {
         target_(round.evidence.get_target(id)),
         peer_(round.evidence.get_target(peer_id_)),
         timeout_(round.settings.target_timeout),
-        timers_(round.timers.targets[to_integer(id)]) {}
+        timers_(round.timers.targets[to_integer(id)]),
+        peer_timers_(round.timers.targets[to_integer(peer_id_)]) {}
 
   // Returns whether it has marked the target as slow.
   bool apply() {
     const TimePoint now = round_.evidence.now;
+    if (peer_.is_recent) {
+      peer_timers_.min_monitor_round_trip =
+          std::min(peer_timers_.min_monitor_round_trip, peer_.find_heartbeat()->monitor_round_trip);
+    }
     const bool is_marked = round_.view.get_target(id_).slow_part != SlowPart::none;
     const std::optional<Verdict> verdict = find_verdict(is_marked);
     const Duration slow_duration = timers_.slowness.update(
@@ -79,6 +85,12 @@ class SlowTargetRules {
            !health_.is_silent_to_hosts(peer_id_) && !health_.is_in_backoff(peer_id_);
   }
 
+  // An exclusion doubles the load of the peer's link, so that link must have no queue yet.
+  bool has_peer_spare_capacity() const {
+    return peer_.find_heartbeat()->monitor_round_trip - peer_timers_.min_monitor_round_trip <
+           timeout_ / max_queueing_divisor;
+  }
+
   // A marked target stays so at half of the thresholds.
   std::optional<Verdict> find_verdict(bool is_marked) const {
     if (!target_.is_recent || !peer_.is_recent) {
@@ -108,6 +120,7 @@ class SlowTargetRules {
     // those quickly, the same one is kept as after a cut.
     const Duration round_trip = std::max(own.peer_round_trip, other.peer_round_trip);
     if (is_far_worse(round_trip, slow_round_trip_divisor, other.monitor_round_trip) &&
+        (is_marked || has_peer_spare_capacity()) &&
         (is_marked || !is_far_worse(round_trip, slow_round_trip_divisor, own.monitor_round_trip) ||
          health_.rank_preference(peer_id_) > health_.rank_preference(id_))) {
       return Verdict{SlowPart::link,
@@ -131,6 +144,7 @@ class SlowTargetRules {
   const TargetEvidence& peer_;
   const Duration timeout_;
   TargetTimers& timers_;
+  TargetTimers& peer_timers_;
 };
 
 }  // namespace

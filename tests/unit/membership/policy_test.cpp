@@ -210,6 +210,24 @@ TEST_F(PolicyTest, OneLateHostExtendsNoTimeout) {
   EXPECT_EQ(view.hosts[0].state, HostState::fencing);
 }
 
+TEST_F(PolicyTest, AFewLateHostsOfManyExtendOnlyTheirOwnTimeouts) {
+  for (uint32_t index = 3; index < 64; ++index) {
+    const Heartbeat& heartbeat = add_heartbeat(get_host(2));
+    view.hosts.push_back({fmt::format("host-{}", index), "", HostState::active, HostEpoch{1},
+                          heartbeat.incarnation});
+    evidence.hosts.push_back({{.heartbeat = &heartbeat, .is_recent = true}});
+  }
+  heartbeats[2].scheduling_delay = heartbeats[3].scheduling_delay = 500ms;
+  get_report(primary).fencing.awaited_hosts = {first_host, {HostId{2}, HostEpoch{1}}};
+  evidence.hosts[0].presence.silence = evidence.hosts[2].presence.silence = 5s;
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(view.hosts[0].state, HostState::active);
+  EXPECT_EQ(view.hosts[2].state, HostState::fencing);
+  evidence.hosts[0].presence.silence = 5500ms;
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(view.hosts[0].state, HostState::fencing);
+}
+
 TEST_F(PolicyTest, SlowClusterExcusesASilentHostButNoDisconnectedOne) {
   get_report(primary).fencing.awaited_hosts = {first_host};
   heartbeats[3].scheduling_delay = heartbeats[4].scheduling_delay = 3s;

@@ -129,6 +129,20 @@ TEST_P(SlowLink, OfBothMachinesExcludesNeither) {
   EXPECT_EQ(cluster_.get_revisions(), revisions);
 }
 
+// The peer's link is loaded, although far less. It would also have to serve the other's hosts.
+TEST_P(SlowLink, IsKeptIfItsPeerHasNoSpareCapacity) {
+  const std::vector<uint64_t> revisions = cluster_.get_revisions();
+  cluster_.run_for(2s);
+  for (const char* name : {"monitor-0", "monitor-1", "monitor-2"}) {
+    cluster_.get_network()
+        .get_link(cluster_.get_machine(1 - GetParam()), cluster_.get_simulator().get_machine(name))
+        .conditions = {10ms, 14ms};
+  }
+  set_machine_latency(110ms);
+  cluster_.run_for(30s);
+  EXPECT_EQ(cluster_.get_revisions(), revisions);
+}
+
 TEST_P(SlowLink, IsNotInferredFromPauses) {
   const std::vector<uint64_t> revisions = cluster_.get_revisions();
   for (int round = 0; round < 20; ++round) {
