@@ -1,15 +1,17 @@
 #include "cli/disk_placement.h"
 
 #include <limits>
+#include <map>
 
 namespace fencevol {
 namespace {
 
 constexpr double max_fill_fraction = 0.85;
-// An average disk counts as at least this much, so that the noise of an idle cluster decides
-// nothing.
+// An average disk, and an average pair, count as at least this much, so that the noise of an idle
+// cluster decides nothing.
 constexpr double min_bytes_per_disk = gibibyte;
-constexpr double min_requests_per_disk = 100;
+constexpr double min_requests_per_pair = 2000;
+constexpr double max_balanced_rate_ratio = 1.05;
 
 double get_fill_fraction(const PairUsage& pair) {
   return static_cast<double>(pair.live_bytes) /
@@ -45,7 +47,9 @@ std::vector<double> compute_burdens(const std::vector<PairUsage>& pairs) {
   }
   disk_count = std::max(disk_count, 1.0);
   const double bytes_per_disk = std::max(live_bytes / disk_count, min_bytes_per_disk);
-  const double requests_per_disk = std::max(request_rate / disk_count, min_requests_per_disk);
+  const double requests_per_disk =
+      std::max(request_rate, min_requests_per_pair * static_cast<double>(pairs.size())) /
+      disk_count;
   const double mean_capacity = capacity_bytes / static_cast<double>(pairs.size());
   std::vector<double> burdens;
   burdens.reserve(pairs.size());
@@ -96,6 +100,59 @@ std::vector<size_t> distribute_disks(const std::vector<PairUsage>& pairs, size_t
     ++counts[lowest - burdens.begin()];
   }
   return counts;
+}
+
+std::vector<double> sum_pair_rates(const std::vector<DiskLoad>& disks, size_t pair_count) {
+  std::vector<double> rates(pair_count);
+  for (const DiskLoad& disk : disks) {
+    rates[disk.pair] += disk.request_rate;
+  }
+  return rates;
+}
+
+bool can_receive_disk(PairUsage pair, uint64_t added_bytes) {
+  pair.live_bytes += added_bytes;
+  return rank_condition(pair) == 0;
+}
+
+std::vector<PlannedMove> plan_moves(const std::vector<PairUsage>& pairs,
+                                    const std::vector<DiskLoad>& disks) {
+  std::vector<double> rates = sum_pair_rates(disks, pairs.size());
+  std::vector<std::multimap<double, size_t>> candidates(pairs.size());  // Disk indexes by rate.
+  for (size_t index = 0; index < disks.size(); ++index) {
+    if (disks[index].is_movable && disks[index].request_rate > 0) {
+      candidates[disks[index].pair].emplace(disks[index].request_rate, index);
+    }
+  }
+  // Full, closed and degraded pairs take no part.
+  std::vector<size_t> destinations;
+  double total_rate = 0;
+  for (size_t index = 0; index < pairs.size(); ++index) {
+    if (can_receive_disk(pairs[index], 0)) {
+      destinations.push_back(index);
+      total_rate += rates[index];
+    }
+  }
+  const auto get_rate = [&rates](size_t pair) { return rates[pair]; };
+  std::vector<PlannedMove> moves;
+  for (std::vector<size_t> sources = destinations; !sources.empty();) {
+    const size_t source = std::ranges::max(sources, {}, get_rate);
+    const size_t destination = std::ranges::min(destinations, {}, get_rate);
+    const double mean_rate = total_rate / static_cast<double>(destinations.size());
+    // The busiest disk that leaves the destination no busier than the source.
+    auto disk = candidates[source].upper_bound((rates[source] - rates[destination]) / 2);
+    if (rates[source] <= max_balanced_rate_ratio * mean_rate ||
+        disk == candidates[source].begin()) {
+      std::erase(sources, source);
+      continue;
+    }
+    --disk;
+    moves.push_back({disk->second, destination});
+    rates[source] -= disk->first;
+    rates[destination] += disk->first;
+    candidates[source].erase(disk);
+  }
+  return moves;
 }
 
 }  // namespace fencevol

@@ -1,4 +1,5 @@
 // The options of `pair ...`.
+#include "cli/commands/balance_command.h"
 #include "cli/commands/move_commands.h"
 #include "cli/program/command_line.h"
 
@@ -28,10 +29,28 @@ class PairGroup final : public CommandGroup {
           ->required()
           ->check(CLI::Range(0U, max_pair_count - 1));
     }
+    add_balance_command(pair);
   }
 
  private:
+  void add_balance_command(CLI::App& pair) {
+    CLI::App& balance = line_.add_admin_command(
+        pair, "balance", "Move busy disks until the pairs have about the same request rate",
+        [this](AdminContext context) {
+          return balance_pairs(context, balance_options_, line_.get_timeout());
+        });
+    add_duration_option(balance, "--interval", balance_options_.interval,
+                        "How long to measure the rates; default 10s");
+    balance.add_option("--exclude", balance_options_.excluded_prefixes,
+                       "Keep the disks whose names start with one of these in their pairs");
+    balance.add_option("--jobs", balance_options_.concurrency, "Concurrent moves; default 2")
+        ->check(CLI::Range(1, 256));
+    balance.add_flag("--dry-run", balance_options_.is_dry_run, "Only print the moves");
+    line_.add_timeout_option(balance, 24h);
+  }
+
   CommandLine& line_;
+  BalanceOptions balance_options_;
   uint32_t index_ = 0;
   std::optional<PairIndex> destination_;
 };

@@ -28,6 +28,15 @@ TEST_F(DiskPlacementTest, AvoidsThePairsWithTheMostDataOrLoad) {
   EXPECT_EQ(distribute_disks(pairs, 40), (Counts{0, 0, 40}));
 }
 
+TEST_F(DiskPlacementTest, CountsTheLoadOfManyQuietDisks) {
+  for (PairUsage& pair : pairs) {
+    pair.disk_count = 1250;
+    pair.request_rate = 30'000;
+  }
+  pairs[0].request_rate *= 2;
+  EXPECT_EQ(distribute_disks(pairs, 100), (Counts{0, 50, 50}));
+}
+
 TEST_F(DiskPlacementTest, CountsSpaceRelativeToTheCapacity) {
   pairs[0].capacity_bytes /= 2;
   EXPECT_EQ(distribute_disks(pairs, 40), (Counts{0, 20, 20}));
@@ -50,6 +59,61 @@ TEST_F(DiskPlacementTest, UsesDegradedFullAndUnavailablePairsOnlyWithoutABetterO
   EXPECT_EQ(distribute_disks(pairs, 5), (Counts{0, 5, 0}));
   pairs[1].health = HealthState::writes_wait;
   EXPECT_EQ(distribute_disks(pairs, 5), (Counts{0, 0, 5}));
+}
+
+class MovePlanTest : public DiskPlacementTest {
+ protected:
+  void add_disks(size_t count, size_t pair, double request_rate, bool is_movable = true) {
+    disks.insert(disks.end(), count, DiskLoad{"", pair, request_rate, is_movable});
+  }
+
+  // Returns the number of moves.
+  size_t apply_plan() {
+    const std::vector<PlannedMove> moves = plan_moves(pairs, disks);
+    for (const PlannedMove& move : moves) {
+      disks[move.disk_index].pair = move.destination;
+    }
+    return moves.size();
+  }
+
+  std::vector<DiskLoad> disks;
+};
+
+TEST_F(MovePlanTest, MovesTheBusiestDisksAwayFromAnImmovableOne) {
+  add_disks(1, 0, 3000, false);
+  for (size_t pair = 0; pair < pairs.size(); ++pair) {
+    add_disks(2, pair, 1000);
+    add_disks(100, pair, 10);
+  }
+  EXPECT_EQ(apply_plan(), 2);
+  EXPECT_EQ(sum_pair_rates(disks, pairs.size()), std::vector<double>(3, 4000));
+  EXPECT_EQ(apply_plan(), 0);
+}
+
+TEST_F(MovePlanTest, IgnoresSmallDifferencesIdleDisksAndASoleBusyDisk) {
+  add_disks(104, 0, 10);
+  add_disks(100, 1, 10);
+  add_disks(96, 2, 10);
+  EXPECT_EQ(apply_plan(), 0);
+  disks.clear();
+  add_disks(1, 0, 5000);
+  add_disks(10, 0, 0);
+  EXPECT_EQ(apply_plan(), 0);
+}
+
+TEST_F(MovePlanTest, MovesNothingToAFullClosedOrDegradedPair) {
+  add_disks(10, 0, 100);
+  pairs[1].live_bytes = 850 * gibibyte;
+  pairs[2].is_closed = true;
+  EXPECT_EQ(apply_plan(), 0);
+  pairs[2] = pairs[0];
+  pairs[2].health = HealthState::degraded;
+  EXPECT_EQ(apply_plan(), 0);
+  pairs[2] = pairs[0];
+  EXPECT_EQ(apply_plan(), 5);
+  EXPECT_EQ(sum_pair_rates(disks, pairs.size()), (std::vector<double>{500, 0, 500}));
+  EXPECT_TRUE(can_receive_disk(pairs[2], 600 * gibibyte));
+  EXPECT_FALSE(can_receive_disk(pairs[2], 650 * gibibyte));
 }
 
 }  // namespace
