@@ -8,7 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import layout
 import probes
@@ -16,6 +16,13 @@ from layout import Node
 
 # A relay has one thread.
 MAX_FORWARDS_PER_RELAY = 256
+
+
+class Load(NamedTuple):
+    """In operations per second. `rate` includes `shared_rate`."""
+
+    rate: int
+    shared_rate: float
 
 
 class Machine:
@@ -142,6 +149,15 @@ class Machine:
         if options.faults:
             arguments += ["--lost-hosts", *range(len(sockets))[-options.hosts_per_machine:]]
         self.start_generator("shared", sockets, arguments)
+
+    def send_load(self, load: Load, seconds: float) -> None:
+        first_rate, fraction = self.options.rates[0], self.options.shared_fraction
+        for name in self.generator_sockets:
+            if name == "shared":
+                factor = load.shared_rate / (first_rate * fraction)
+            else:
+                factor = (load.rate - load.shared_rate) / (first_rate * (1 - fraction))
+            print("load", factor, seconds, file=self.processes[name].stdin, flush=True)
 
     def send_step(self, line: str) -> None:
         for name in self.generator_sockets:

@@ -19,10 +19,10 @@ from typing import Any
 import layout
 import probes
 from barrier import Barrier
-from machine_processes import Machine
+from machine_processes import Load, Machine
 
 FAULT_DELAY_SECONDS = 1
-RECOVERY_STEP_SECONDS = 5
+COMMAND_STEP_SECONDS = 5
 MAX_OVERLOADED_STEP_COUNT = 2
 
 
@@ -44,6 +44,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--working-set", default="8G")
     add("--shared-fraction", type=float, default=0.03)
     add("--balance", action="store_true", help="place the disks by their known request rates")
+    add("--rebalance", action="store_true", help="run `pair balance` after the warm-up")
+    add("--shared-rates", type=int, nargs="+", help="ops/s of the shared disk in each step")
     add("--rates", type=int, nargs="+", default=[150_000], help="ops/s of each step")
     add("--warmup", type=float, default=10, help="seconds at the first rate")
     add("--duration", type=float, default=60, help="seconds of each step")
@@ -51,7 +53,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--faults", action="store_true", help="kill nodes at the last rate without an overload")
     add("--verify", action="store_true", help="restart the hosts and read everything back")
     add("--timeout", type=int, default=600, help="seconds for the whole run")
-    return parser.parse_args()
+    options = parser.parse_args()
+    default_rates = [rate * options.shared_fraction for rate in options.rates]
+    shared_rates = options.shared_rates or default_rates
+    if len(shared_rates) != len(options.rates):
+        parser.error("--shared-rates needs one value for each of --rates")
+    options.steps = [Load(*rates) for rates in zip(options.rates, shared_rates)]
+    return options
 
 
 def summarize_phase(phase: dict[str, Any]) -> dict[str, float]:
@@ -126,12 +134,12 @@ class Run:
         return is_sustained
 
     def run_step(
-        self, name: str, rate: int, seconds: float, killed_names: Sequence[str] = ()
+        self, name: str, load: Load, seconds: float, killed_names: Sequence[str] = ()
     ) -> bool:
         for client in self.echo_clients.values():
             client.take_percentiles()
         counters = self.machine.read_counters()
-        self.machine.send_step(f"load {rate / self.options.rates[0]} {seconds}")
+        self.machine.send_load(load, seconds)
         time.sleep(FAULT_DELAY_SECONDS)
         self.machine.stop_processes(list(killed_names))
         time.sleep(max(seconds - FAULT_DELAY_SECONDS, 0))
@@ -142,7 +150,8 @@ class Run:
         for role, client in self.echo_clients.items():
             usage.setdefault(role, {}).update(client.take_percentiles())
         is_sustained: bool = self.barrier.wait_for_machines(
-            (self.options.machine, usage), lambda machines: self.report_step(name, rate, machines)
+            (self.options.machine, usage),
+            lambda machines: self.report_step(name, load.rate, machines),
         )
         return is_sustained
 
@@ -152,47 +161,58 @@ class Run:
         self.machine.receive_answers()
         self.finish_phase(line)
 
-    def run_rates(self) -> int:
-        """Returns the last rate that was sustained, or else the first."""
-        sustained_rate: int = self.options.rates[0]
+    def run_steps_during_command(self, name: str, load: Load, *arguments: Any) -> None:
+        """The coordinator runs the command, and the load continues until it has succeeded."""
+        command = self.machine.make_command(*arguments)
+        process = subprocess.Popen(command) if self.is_coordinator else None
+        has_ended = False
+        while not has_ended:
+            self.run_step(name, load, COMMAND_STEP_SECONDS)
+            exit_status = process.poll() if process else None
+            if exit_status:
+                raise subprocess.CalledProcessError(exit_status, command)
+            has_ended = self.barrier.wait_for_machines(exit_status == 0, any)
+
+    def run_rates(self) -> Load:
+        """Returns the last load that was sustained, or else the first."""
+        sustained_load: Load = self.options.steps[0]
         overloaded_count = 0
-        self.run_step("warm-up", sustained_rate, self.options.warmup)
-        for rate in self.options.rates:
-            if self.run_step("load", rate, self.options.duration):
-                sustained_rate, overloaded_count = rate, 0
+        self.run_step("warm-up", sustained_load, self.options.warmup)
+        if self.options.rebalance:
+            job_count = len(self.options.target_machines)
+            arguments = ["pair", "balance", "--interval", "5s", "--jobs", str(job_count)]
+            self.run_steps_during_command("pair balance", sustained_load, *arguments)
+        for load in self.options.steps:
+            if self.run_step("load", load, self.options.duration):
+                sustained_load, overloaded_count = load, 0
                 continue
             self.run_action("drain")
             overloaded_count += 1
             if overloaded_count == MAX_OVERLOADED_STEP_COUNT:
                 break
-        return sustained_rate
+        return sustained_load
 
-    def recover_nodes(self, rate: int) -> None:
+    def recover_nodes(self, load: Load) -> None:
         """Restarts the killed nodes, and continues the load until the cluster is healthy."""
         self.machine.start_stopped_nodes("monitor", "target", "host")
-        command = self.machine.make_command("wait", "--timeout", f"{self.options.timeout}s")
-        waiter = subprocess.Popen(command) if self.is_coordinator else None
-        is_healthy = False
-        while not is_healthy:
-            self.run_step("recovery", rate, RECOVERY_STEP_SECONDS)
-            has_succeeded = waiter is not None and waiter.poll() == 0
-            is_healthy = self.barrier.wait_for_machines(has_succeeded, any)
+        timeout = f"{self.options.timeout}s"
+        self.run_steps_during_command("recovery", load, "wait", "--timeout", timeout)
 
-    def run_faults(self, rate: int) -> None:
+    def run_faults(self, load: Load) -> None:
         seconds = min(self.options.duration, 8)
         targets = [node.name for node in self.machine.nodes if node.role == "target"]
         for name, killed_names in [("a target", targets[-1:]), ("a pair", targets[-2:])]:
-            self.run_step(f"loss of {name}", rate, seconds, killed_names)
-            self.recover_nodes(rate)
+            self.run_step(f"loss of {name}", load, seconds, killed_names)
+            self.recover_nodes(load)
         self.run_action("expect-loss")
         hosts = self.machine.list_hosts(self.machine.lost_machine)
         self.machine.stop_processes([host.name for host in hosts])
         self.run_action("restart-clients")
-        self.run_step("after the loss of hosts", rate, seconds)
-        self.recover_nodes(rate)
+        self.run_step("after the loss of hosts", load, seconds)
+        self.recover_nodes(load)
         leader = self.barrier.wait_for_machines(None, lambda _: self.machine.find_leader())
-        self.run_step("loss of the leader", rate, seconds, [leader])
-        self.recover_nodes(rate)
+        self.run_step("loss of the leader", load, seconds, [leader])
+        self.recover_nodes(load)
 
     def report_events(self) -> None:
         output = self.machine.run_command("events", "--json")
@@ -214,9 +234,9 @@ class Run:
             machine.start_private_generator()
             machine.receive_answers(["private"])
         self.finish_phase("create, open and prefill")
-        sustained_rate = self.run_rates()
+        sustained_load = self.run_rates()
         if self.options.faults:
-            self.run_faults(sustained_rate)
+            self.run_faults(sustained_load)
         self.run_action("drain")
         machine.stop_generators()
         self.finish_phase("flush and detach")

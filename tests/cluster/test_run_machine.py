@@ -27,7 +27,7 @@ def test_two_machines_run_and_verify_the_load(unstarted_cluster):
     command += ["--target-machines", *machines, *machines, "--host-machines", *machines]
     command += ["--hosts-per-machine", 1, "--bin", BIN_DIRECTORY, "--key-directory", directory]
     command += ["--port", 11400, "--disks", 8, "--working-set", "4M", "--balance"]
-    command += ["--rates", 600, "--warmup", 1, "--duration", 2]
+    command += ["--rates", 600, "--warmup", 1, "--duration", 2, "--rebalance"]
 
     def run_machine(machine):
         paths = ["--directory", directory / f"data-{machine}"]
