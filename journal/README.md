@@ -21,6 +21,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [adding-monitors](adding-monitors.md): Three monitors to five, without a stage of non-voters
 - [spares](spares.md): Who assigns a spare, and how the replaced target stays out
 - [slow-targets](slow-targets.md): Excluding a target whose disk, link or reads are far worse than its peer's
+- [saturation](saturation.md): Why saturated machines got running hosts fenced and targets excluded
 
 ## Replication and the store
 

@@ -63,3 +63,35 @@ Attempt 7 suggests two changes, neither built. A slow target should stay if its 
 own machine is the bottleneck; today one host that gets through is taken as proof that it is not.
 
 `disk create` visited the pairs in turn. With 32 creators and 16 pairs, creating and prefilling 20,000 disks took 108 s, and 77 s with concurrent pairs, in one run each and with other machines for the targets. A pair still inserts one disk at a time.
+
+## The second series
+
+### Placement
+
+`disk create` did weigh the load, but counted an average disk as at least 100 requests a second. The fleet's disks have 25 to 60, so a pair with twice the load of the others still got its equal share.
+The floor is now 2,000 for each pair. That helps a fleet that grows while it runs. It cannot help the benchmark, which creates every disk before any load, nor with a disk that becomes busy later:
+with 12.5 busy disks in an average pair, chance alone gives the busiest of 16 pairs about 20% more than the mean.
+
+| Option | Result |
+|---|---|
+| Assume a rate for each new disk, and count the command's own disks | Not built. Concurrent commands each correct the whole imbalance; by calculation, 4 pairs became less equal |
+| The monitors move disks by themselves | Not built. A move separates the disks of a VM, which a snapshot of several disks needs in one pair |
+| **`pair balance` moves disks by their measured rates** | Chosen. It moves the busiest first, so few moves suffice |
+
+### What grows with the number of pairs
+
+Four hosts with 1,000 ops/s each and 160 disks, on four cores of a busy machine, without polling; one run each.
+
+| Pairs | Cores of a host | TCP segments a second from a host |
+|---|---|---|
+| 1 | 0.057 | 434 |
+| 8 | 0.073 | 941 |
+| 32 | 0.103 | 2,110 |
+
+I expected lost batching. But a flush concerns one disk, and so one pair, at any size. The growth is the idle traffic of each membership: 35 pings a second at this size, and 8 in a pair of 640 hosts or more.
+In the first series, a host in 23 pairs used 0.057 cores at 195 ops/s and 0.063 at 312. That is about 54 µs for each further operation, no more than with one pair here. Nothing was changed for it.
+
+### Questions for separate machines
+
+1. With `pair balance`, how close do 4, 8 and 16 pairs come to linear, and to the rate that the slowest pair's link allows without fencevol? Smallest cluster: that of the first series, with 71 machines.
+2. With the changes for [saturation](saturation.md), do 1,024 hosts and 32 pairs carry 1,000,000 ops/s through the four faults? A machine's tunnel carries the traffic of one target or 16 hosts at that rate, so 64 more machines join for this run only.

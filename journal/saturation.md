@@ -1,0 +1,39 @@
+# Saturation is no failure
+
+## Problem
+
+At 1,024 hosts, [saturated machines](scale-out.md#1024-hosts-and-32-pairs) got seven running targets excluded and 93 running hosts fenced (K730). The monitors' log of that run shows a chain.
+
+| Step | Evidence | Cause |
+|---|---|---|
+| A busy link is called slow | Nine `link` verdicts at 152 to 317 ms. In each, the "fast" peer took 12 to 31 ms to the monitors | The rule compared only the ratio, so a loaded peer looked healthy beside a saturated target |
+| The peer collapses | It sent 45,000 to 49,000 packets a second while the shared disk fell from 9,000 to 550 ops/s | An idle session pinged at ten times its rate once a ping was late. That is 31,000 pings a second more in a pair of 1,024 hosts |
+| Sessions do not return | Echoes took up to 7 s | A session without a Welcome was abandoned after 1 s, however long the handshake had taken |
+| Hosts are fenced | 93, for no progress | Less than a majority of late hosts excused nobody |
+
+The packet counts are measured; that pings made up most of them is calculated. The simulator reproduces each step by itself, and each test below failed before its change.
+
+## Decisions
+
+No rule here is needed for safety: each only delays a fence or an exclusion.
+
+| Principle | Rule | Test | Cost |
+|---|---|---|---|
+| Hosts that are late together are not each at fault | With two or more running hosts that miss a primary, none is fenced for lack of progress while any of them recovers within `stall_timeout`, up to `idle_fence_timeout` | `Saturation.*` | Several hosts that are cut off from the targets, but not from the monitors, block their waiters for 16 s instead of 1.5 s |
+| Delayed hosts vouch for each other | Two hosts with a scheduling delay extend their own timeouts. An eighth of all is needed only to extend everybody's | `PolicyTest.AFewLateHostsOfManyExtendOnlyTheirOwnTimeouts` | Such a host that loses power is fenced later |
+| An exclusion needs a peer with spare capacity | No `link` verdict while the peer's round trip to the monitors is 7 ms above its lowest | `SlowLink.IsKeptIfItsPeerHasNoSpareCapacity` | A bad link stays in use while its peer's is loaded |
+| Lateness adds no load | Idle sessions keep their lower ping rate, and the timeout of the Welcome doubles with that of the handshake | `LargePair.IdleSessionsSendNoMorePingsToALatePrimary`, `Saturation.SessionsAreEstablishedAtRoundTripsOfSeconds` | After repeated timeouts, a lost Hello is noticed after up to 8 s |
+
+## Options that were not built
+
+| Option | Objection |
+|---|---|
+| Tell a saturated link from a lossy one by its probes | Both have a low minimum and a long tail |
+| An absolute limit on the peer's round trip | Distant monitors would switch the rule off |
+| Require an eighth of the hosts to be late | One starved machine had 3% of them. The eighth is there for silent hosts, whose fence is the common case |
+| Excuse every host that holds a lease | One host that is cut off from the targets would block its waiters for 15 s |
+
+## Wrong guesses
+
+- That `stall_timeout` could count from the start of the wait. `LinkCut.WaitsForAMajorityWithoutTargetsAddUp` failed, because waits that come and go then never end in a fence. It counts from the time at which the host became late.
+- That restarting the timer after the handshake would be enough. A spare stream completes its handshake outside that timer, so the timeout never grew.
