@@ -59,6 +59,9 @@ ssize_t write_output(void* /*cookie*/, const char* data, size_t size) {
 }
 
 std::string format_cell(const std::string& key, const Json& value) {
+  if (value.is_null()) {
+    return "-";
+  }
   if (value.is_string()) {
     return value.get<std::string>();
   }

@@ -276,6 +276,12 @@ def test_broken_connection_makes_only_a_shared_writer_stale(host, shared_disk, h
         run_qemu_io(host, export, "write 0 4k")
 
 
+def test_listing_shows_a_dash_for_no_alias_and_no_reason(host, disk):
+    token = attach_disks(host, disk)
+    assert re.search(f"{token} +- +{disk} +owner +no +-$", run_on_host(host, "attachments", token))
+    run_on_host(host, "detach", token)
+
+
 def test_alias_replaces_the_token(shared_cluster, host, disk):
     alias, other_disk = f"vm ü {disk}", shared_cluster.create_disk()
     token = attach_disks(host, "--alias", alias)

@@ -144,7 +144,7 @@ void CommandLine::add_pair_option(CLI::App& command) {
   command
       .add_option_function<uint32_t>(
           "--pair", [this](uint32_t index) { pair_ = PairIndex{index}; },
-          "The pair that stores the data; default the one with the fewest disks")
+          "The pair that stores the data; default the one with the lowest load")
       ->check(CLI::Range(0U, max_pair_count - 1));
 }
 
