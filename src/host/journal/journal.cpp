@@ -59,6 +59,12 @@ void Transaction::write_bytes(BlockPin& pin, size_t payload_offset, ByteView dat
   }
 }
 
+void Transaction::write_padded_bytes(BlockPin& pin, Bytes data, size_t begin, size_t end) {
+  FENCEVOL_CHECK(begin + data.size() <= end, "begin {}, size {}, end {}", begin, data.size(), end);
+  data.resize(end - begin);
+  write_bytes(pin, begin, data);
+}
+
 void Transaction::write_delta(BlockPin& pin, size_t payload_offset, ByteView data) {
   const BlockDelta delta{pin.get_block(), get_block_version(pin.get_bytes()),
                          static_cast<uint16_t>(payload_offset), data};

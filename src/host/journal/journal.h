@@ -43,11 +43,20 @@ class Transaction {
 
   template <class Value>
   void write_value(BlockPin& pin, const Value& value, size_t payload_offset = 0) {
+    static_assert(std::is_trivially_copyable_v<Value>, "its size varies; use write_padded_value()");
     if constexpr (std::is_arithmetic_v<Value>) {
       write_bytes(pin, payload_offset, {reinterpret_cast<const uint8_t*>(&value), sizeof(value)});
     } else {
       write_bytes(pin, payload_offset, encode(value));
     }
+  }
+
+  // Writes `value` at the payload offset `begin`, and zeros up to `end`. A field that a later
+  // release appends to `Value` then reads as zero, and not as the rest of a longer encoding.
+  template <class Value>
+  void write_padded_value(BlockPin& pin, const Value& value, size_t begin = 0,
+                          size_t end = metadata_payload_size) {
+    write_padded_bytes(pin, encode(value), begin, end);
   }
 
   // Appends the record, and returns the position that Journal::commit() needs to make it durable.
@@ -57,6 +66,7 @@ class Transaction {
   friend class Journal;
   Transaction(Journal& journal, uint32_t reserved_size);
 
+  void write_padded_bytes(BlockPin& pin, Bytes data, size_t begin, size_t end);
   void write_delta(BlockPin& pin, size_t payload_offset, ByteView data);
 
   Journal* journal_;

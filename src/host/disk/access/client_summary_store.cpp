@@ -83,7 +83,7 @@ Task<Status> ClientSummaryStore::update_block(BlockIndex block,
     co_return forward_error(pinned);
   }
   (this->*update)(pinned->value);
-  transaction.write_value(pinned->pin, pinned->value);
+  transaction.write_padded_value(pinned->pin, pinned->value);
   const JournalPosition position = transaction.finish();
   pinned->pin.unpin();
   co_await store_.get_journal().commit(position);

@@ -14,9 +14,10 @@ constexpr size_t max_entry_size = sizeof(CatalogEntry) + max_disk_name_size;
 constexpr uint32_t page_transaction_size = get_transaction_size(
     4, sizeof(SlotPool) + metadata_payload_size + max_disk_header_size + max_entry_size);
 
-// One page may change completely; the other and the header gain an entry.
+// Both pages may change completely, because releases before 0.3.0 left their ends unpadded.
 constexpr uint32_t rename_transaction_size =
-    get_transaction_size(4, metadata_payload_size + max_disk_header_size + 2 * max_entry_size);
+    get_transaction_size(4, 2 * metadata_payload_size + max_disk_header_size + max_entry_size);
+static_assert(rename_transaction_size <= max_transaction_size);
 
 // Shared by scans of the catalog and exclusive to moves of entries and references, which a scan
 // could otherwise miss or see twice. No disk has this id.
@@ -35,6 +36,10 @@ Task<Status> append_page(uint32_t bucket, const CatalogPage& page,
                          std::vector<Catalog::ListedPage>& pages) {
   pages.push_back({bucket, page});
   co_return {};
+}
+
+void write_header(Transaction& transaction, BlockPin& pin, const DiskHeader& header) {
+  transaction.write_padded_value(pin, header, 0, entry_copy_offset);
 }
 
 }  // namespace
@@ -178,7 +183,7 @@ Task<Result<BlockIndex>> Catalog::find_page_with_space(const CatalogEntry& entry
     }
     if (!std::exchange(page->value.has_next_page, true)) {
       increment_counter<"disk.catalog_page_added">();
-      transaction.write_value(page->pin, page->value);
+      transaction.write_padded_value(page->pin, page->value);
       transaction.finish();
     }
   }
@@ -247,13 +252,13 @@ Task<Result<JournalPosition>> Catalog::insert_entry(CatalogEntry& entry, DiskPol
   pool->value.first_free_slot = header->value.next_free_slot;
   page->value.entries.push_back(entry);
   transaction.write_value(pool->pin, pool->value);
-  transaction.write_value(page->pin, page->value);
-  transaction.write_value(
-      header->pin, DiskHeader{.id = entry.id,
-                              .is_in_use = true,
-                              .writer = {.revision = 1, .revocation_revision = 1, .policy = policy},
-                              .is_policy_declared = true});
-  transaction.write_value(header->pin, entry, entry_copy_offset);
+  transaction.write_padded_value(page->pin, page->value);
+  write_header(transaction, header->pin,
+               DiskHeader{.id = entry.id,
+                          .is_in_use = true,
+                          .writer = {.revision = 1, .revocation_revision = 1, .policy = policy},
+                          .is_policy_declared = true});
+  transaction.write_padded_value(header->pin, entry, entry_copy_offset);
   co_return transaction.finish();
 }
 
@@ -347,17 +352,17 @@ Task<Result<JournalPosition>> Catalog::move_entry(BlockIndex source, BlockIndex 
       old_entry->name != entry.name && !value.attachments.restore_point.tokens.empty()) {
     value.attachments.restore_point = {};
     ++value.writer.revision;
-    transaction.write_value(header->pin, value);
+    write_header(transaction, header->pin, value);
   }
   if (source == destination) {
     *old_entry = entry;
   } else {
     old_page->value.entries.erase(old_entry);
     new_page->value.entries.push_back(entry);
-    transaction.write_value(new_page->pin, new_page->value);
+    transaction.write_padded_value(new_page->pin, new_page->value);
   }
-  transaction.write_value(old_page->pin, old_page->value);
-  transaction.write_value(header->pin, entry, entry_copy_offset);
+  transaction.write_padded_value(old_page->pin, old_page->value);
+  transaction.write_padded_value(header->pin, entry, entry_copy_offset);
   co_return transaction.finish();
 }
 
@@ -387,8 +392,8 @@ Task<Result<JournalPosition>> Catalog::erase_entry(BlockIndex block, uint64_t di
   pool->value.first_free_slot = get_disk_slot(disk_id);
   page->value.entries.erase(find_by_id(page->value, disk_id));
   transaction.write_value(pool->pin, pool->value);
-  transaction.write_value(page->pin, page->value);
-  transaction.write_value(header->pin, free_header);
+  transaction.write_padded_value(page->pin, page->value);
+  write_header(transaction, header->pin, free_header);
   // I24: the host that reuses the slot must not wait for this one.
   store_.schedule_lock_release(get_header_block(disk_id));
   co_return transaction.finish();
@@ -423,7 +428,7 @@ Task<Result<DiskHeader>> Catalog::update_header(uint64_t disk_id, Callback<DiskH
   }
   pinned->value.early_openers = pinned->value.get_early_openers();
   update(pinned->value);
-  transaction.write_value(pinned->pin, pinned->value);
+  write_header(transaction, pinned->pin, pinned->value);
   const JournalPosition position = transaction.finish();
   pinned->pin.unpin();
   co_await store_.get_journal().commit(position);
