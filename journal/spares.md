@@ -25,6 +25,18 @@ None of the rejected ones was built.
 - `target grow` used the cluster id of pair 0 for every target. It now runs in the target's pair.
 - `cluster down` stopped one role at a time, so a spare in use would have outlived its peer, and been left as the only copy.
 
+## The store of a refused target (K741)
+
+A replaced target opened its store at each start, which rewrote the last batch, took a checkpoint and prewrote free segments.
+
+| Option | Verdict |
+|---|---|
+| A read-only mode of the store until `force` | Rejected. Recovery, checkpoints, compaction and prewriting would each need it |
+| Wait for a view from a majority | Rejected. Only the leader hears a target that `force` readmits, and a minority of the monitors needs the targets' reports |
+| Open the store once any monitor has acknowledged a heartbeat | Chosen. It also covers a target that is refused for its release, its address or a second process. The log replay no longer overlaps a time in which every monitor is down |
+
+`force` now waits for the readmitted target's reports, for up to 10 s. The target keeps opening its store, so a repeated command succeeds.
+
 ## Limits
 
 The failure's duration is a timer of the leader. The view keeps only `planned` and `due`, so a change of the leader can at most double the delay.

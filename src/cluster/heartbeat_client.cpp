@@ -65,6 +65,15 @@ void HeartbeatClient::serve_loop(EventLoop& loop, Callback<ViewPointer> on_view,
   }
 }
 
+void HeartbeatClient::wait_for_acceptance(Callback<> done) {
+  const std::scoped_lock lock(mutex_);
+  if (is_accepted_) {
+    done();
+  } else {
+    on_acceptance_ = std::move(done);
+  }
+}
+
 void HeartbeatClient::post_view(ServedLoop& served) {
   if (!served.on_view || std::exchange(served.is_view_posted, true)) {
     return;
@@ -383,6 +392,10 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
     link.connection->send(*view_);
   }
   const std::scoped_lock lock(mutex_);
+  is_accepted_ = true;
+  if (on_acceptance_) {
+    std::exchange(on_acceptance_, nullptr)();
+  }
   if (acknowledgement.pair_count != 0) {
     pair_count_times_.set_answer(monitor, acknowledgement.send_time, acknowledgement.generations,
                                  acknowledgement.monitor_count);

@@ -43,6 +43,9 @@ class HeartbeatClient {
   void serve_loop(EventLoop& loop, Callback<ViewPointer> on_view,
                   Function<bool(const View&)> is_usable = nullptr);
 
+  // Calls `done`, on any thread and under a mutex, once a monitor has acknowledged a heartbeat.
+  void wait_for_acceptance(Callback<> done);
+
   // Calls `edit` under a mutex. If it returns true, a heartbeat is sent at once.
   template <class Editor>
   void edit_content(Editor edit) {
@@ -118,6 +121,8 @@ class HeartbeatClient {
   Content content_;
   bool is_urgent_ = false;
   bool is_stopped_ = false;
+  bool is_accepted_ = false;
+  Callback<> on_acceptance_;
   ReportedPairs reported_pairs_;
   std::list<ServedLoop> served_loops_;
   ViewPointer view_;  // Written by the heartbeat thread only, which reads it without the mutex.

@@ -72,6 +72,11 @@ class HeartbeatTargetMember final : public TargetMember {
     });
   }
 
+  void wait_for_acceptance(EventLoop& loop, Callback<> done) override {
+    client_.wait_for_acceptance(
+        [&loop, done = std::move(done)]() mutable { loop.post(std::move(done)); });
+  }
+
   void set_shard_report(ShardReport report) override {
     client_.edit_content([&report](HeartbeatClient::Content& content) {
       std::vector<ShardReport>& shards = std::get<TargetHeartbeat>(content.member).shards;

@@ -244,6 +244,9 @@ class RequestHandler {
       const bool is_replaced = std::ranges::count(entry.replaced_names, name) != 0;
       if (target.is_recent && target.find_heartbeat()->name == name) {
         monitor_->readmit_target(is_replaced ? name : "");
+        if (is_replaced && target.get_reports().size() < view.shards.size()) {
+          return make_error(ErrorCode::outdated, "{} has yet to open its store; see its log", name);
+        }
         return TargetId{index};
       }
       if (is_replaced && target.is_recent) {

@@ -36,17 +36,6 @@ def hash_store(target):
     return hashlib.sha256(get_store_path(target).read_bytes()).digest()
 
 
-def wait_for_idle_store(target):
-    """Returns its hash. A refused target still recovers its log and prewrites free segments."""
-
-    def get_stable_hash():
-        store_hash = hash_store(target)
-        time.sleep(2)
-        return store_hash if hash_store(target) == store_hash else None
-
-    return wait_until(get_stable_hash, f"{target.name} has stopped writing its store")
-
-
 def start_new_spare(cluster):
     """Unlike `cluster up`, it starts no other node."""
     name = f"spare-{len(cluster.spares)}"
@@ -114,6 +103,7 @@ def test_replaced_target_is_refused_and_kept_also_after_a_power_cut(unstarted_cl
     cluster = unstarted_cluster
     disk = replace_second_target(cluster)
     survivor, replaced = cluster.targets
+    store_hash = hash_store(replaced)
     replaced.start_process()
     wait_for_warning(cluster, "target-1 is refused, because spare-0 has replaced it")
     cluster.cut_power(cluster.nodes)
@@ -122,7 +112,6 @@ def test_replaced_target_is_refused_and_kept_also_after_a_power_cut(unstarted_cl
     wait_for_warning(cluster, "target-1 is refused")
     wait_until(lambda: "waiting for spare-0" in cluster.run_cli("status"), "the cold start waits")
     assert cluster.get_status()["health"] == "unavailable"
-    store_hash = wait_for_idle_store(replaced)
     cluster.reopen_cluster()
     run_qemu_io(cluster.hosts[0], disk, "read -P 2 0 1M", "write -P 3 0 1M")
     assert list_target_names(cluster) == ["target-0", "spare-0"]

@@ -51,6 +51,10 @@ StoreOpener::StoreOpener(const NodeContext& context, TargetMember& member)
       has_view_.notify_all();
     }
   });
+  member_.wait_for_acceptance(context_.loop, [this] {
+    is_accepted_ = true;
+    accepted_.notify_all();
+  });
 }
 
 void StoreOpener::request_attempt() {
@@ -136,6 +140,10 @@ Task<Status> StoreOpener::load_parameters(bool accepts_data_loss) {
 Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data_loss) {
   if (const Status status = co_await load_parameters(accepts_data_loss); !status) {
     co_return forward_error(status);
+  }
+  // An open store is written to, and that of a refused target must stay as it is.
+  if (!is_accepted_) {
+    co_await accepted_.wait();
   }
   if (fault_ == Fault::blank) {
     report_fault(Fault::unavailable, "it is being opened", "wait until its log is replayed");

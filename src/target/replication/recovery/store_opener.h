@@ -58,6 +58,8 @@ class StoreOpener {
   bool lacks_space_beside_deleted_stores_ = false;
   ViewPointer view_;  // Null until the monitors answer.
   Condition has_view_;
+  bool is_accepted_ = false;  // By any monitor.
+  Condition accepted_;
   StoreParameters parameters_;
   std::vector<EventLoop*> group_loops_;
 
