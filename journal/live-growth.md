@@ -15,3 +15,6 @@ libvirt 9.0 sets no `reconnect-delay`, so one request must fail before QEMU reco
 The first version took a successful `blockresize` as proof of the new connection. In a repeated run QEMU already has the size, so the guest was resumed on a
 closed connection and met the error itself: 4 of 10 runs of the fault test failed. The program now tries `blockresize` first, and disconnects only if that fails.
 The tests use `error_policy='report'` and a guest that halts at any error. They read the capacity from the virtio register; no Linux guest was tried.
+
+SIGKILL between `virsh suspend` and `virsh resume` left the guest paused, and a repeated run took that for the operator's pause. A detached process now does those steps, so only a kill of both
+processes interrupts them. For that case it marks its pause in the domain's live metadata, and the next run resumes the guest.

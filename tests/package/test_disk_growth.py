@@ -34,6 +34,14 @@ VIRTIO_CONFIG_OFFSET = 0x2000
 VIRTIO_BLOCK_PCI_CLASS = 0x100
 
 
+def install_faulty_virsh(directory, step, fault):
+    """Returns a PATH that has it."""
+    script = directory / "virsh"
+    script.write_text(FAULTY_VIRSH.format(virsh=shutil.which("virsh"), step=step, fault=fault))
+    script.chmod(0o755)
+    return f"{directory}:{os.environ['PATH']}"
+
+
 def run_qmp(daemon, command):
     return json.loads(daemon.run_virsh("qemu-monitor-command", NAME, command))["return"]
 
@@ -99,17 +107,41 @@ def test_guest_survives_a_fault_during_its_pause(daemons, domain, run_growth, tm
     start_domain(first, domain)
     for index, step in enumerate(["suspend", "qemu-monitor-command"]):
         size = (17 + index) * MIB
-        script = tmp_path / "virsh"
-        script.write_text(FAULTY_VIRSH.format(virsh=shutil.which("virsh"), step=step, fault=fault))
-        script.chmod(0o755)
-        run_growth(first, NAME, "vda", "--size", size, path=f"{tmp_path}:{os.environ['PATH']}")
-        assert script.with_suffix(f".{step}").exists()
+        path = install_faulty_virsh(tmp_path, step, fault)
+        run_growth(first, NAME, "vda", "--size", size, path=path)
+        assert (tmp_path / f"virsh.{step}").exists()
         wait_for_writes(first)
         result = run_growth(first, NAME, "vda", "--size", size)
         assert result.returncode == 0, result.stderr
         assert read_guest_capacity(first) == size
         wait_for_writes(first)
     migrate_domain(first, second)
+
+
+# `virsh` is a child of the detached process, whose parent is the command.
+KILL_COMMAND = "kill -KILL $(ps -o ppid= -p $PPID)"
+
+
+@pytest.mark.parametrize("is_everything_killed", [False, True])
+def test_guest_is_resumed_after_sigkill(
+    daemons, domain, run_growth, tmp_path, is_everything_killed
+):
+    daemon = daemons[0]
+    start_domain(daemon, domain)
+    fault = KILL_COMMAND + (" $PPID; exit 1" if is_everything_killed else "")
+    path = install_faulty_virsh(tmp_path, "qemu-monitor-command", fault)
+    with pytest.raises(AssertionError, match="exited with status -9"):
+        run_growth(daemon, NAME, "vda", "--size", "32M", path=path)
+    if is_everything_killed:
+        assert daemon.run_virsh("domstate", NAME).strip() == "paused"
+        assert run_growth(daemon, NAME, "vda").returncode == 0
+    wait_for_writes(daemon)
+    assert read_guest_capacity(daemon) == 32 * MIB
+
+    # A pause of the operator's outlasts the next run.
+    daemon.run_virsh("suspend", NAME)
+    assert run_growth(daemon, NAME, "vda", "--size", "48M").returncode == 0
+    assert daemon.run_virsh("domstate", NAME).strip() == "paused"
 
 
 def test_bad_arguments_change_nothing(cluster, daemons, domain, run_growth):
