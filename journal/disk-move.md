@@ -60,8 +60,34 @@ the registry's summary. The copy's limit is that of one host's cold reads and wr
   other pair has the name, until a rebuild of its filter has renamed the duplicates. Volume epochs cannot order two forced pairs, so both disks are renamed then.
 - **"An outage of the destination can end the command after the commit."** The plain clients then reopened a disk that was still `incoming`, and lost their connections. They now wait.
 
+## Later defects
+
+**A move just after a host's join made a VM stale.** After a fence or a crash, an attachment has neither a claim nor a reservation until it has resumed.
+The move refused an owner whose host was `fenced`, but not one whose host had joined again and had yet to resume it. Another host then moved the disk, and dropped the owner.
+`SingleMove.DiskStaysForAnOwnerWhoseHostHasJustJoined` pauses the host in that interval, and failed on both seeds.
+
+| Option | Verdict |
+|---|---|
+| Refuse every disk whose owner is not among the mover's clients | Rejected. An owner that a reboot has lost stays in the header, so its disk could never move |
+| Reserve the disks of such attachments, and compare the epoch of the host's summary | Rejected. The mover would recall another host's summary block, and a gap before the first summary would remain |
+| Only the owner's host moves the disk, while it is active | Chosen. Its registry has the suspended record from its start. The command repeats a `busy` request on that host, so other moves cost no further query |
+
+**Zeros lost their space.** A block that was reserved with `NO_HOLE`, or written with zeros, became a hole, so its overwrite could fail in a full pair.
+For a chunk with a zero block, the mover now fetches the extent's mask from the primary, and reserves those blocks in the destination. Its cache alone does not suffice,
+because a read stores a reserved block there as a hole. Blocks that a clone inherits have no space of their own, and their zeros stay holes.
+
+**The deletion of the source does not wait for the destination's floors.** That loses nothing within the fault model:
+
+| The destination returns with | Result |
+|---|---|
+| One current store, and one old or blank one | The longer log wins, with or without a floor, because a cold start waits for both targets |
+| No current store, while a host or the monitors keep running | What they have seen committed is saved as the floor at once, and the pair waits for the current store or `force`. After `force`, the settlement keeps whichever copy exists |
+| No current store, after a power cut of all nodes within 5 s | No record of the commits takes part in the restart, which the fault model excludes. By the code, the pair then serves without the disk, as it would without any write of those seconds |
+
+`test_replaced_destination_stores_lose_no_moved_disk_silently` covers the first two rows. A wait before the deletion alone would not help the third: the settlement would find `moved`
+and no copy, which a deletion in the destination also leaves, or would activate a partial copy. It needs a second wait before the commit, and a request for an early floor. That was not built.
+
 ## Not built
 
-- The source is deleted once both destination targets have committed the copy, without a wait for their floors. I22 covers one old disk.
 - A search that finds nothing is repeated once, instead of comparing counters of moves. It misses a disk only if a whole move passes during each of the two searches.
 - An emptied pair cannot leave the configuration. That needs holds outside pair 0, and every command and cold start to skip it.

@@ -29,7 +29,8 @@ from clients import (
     read_range,
     run_qemu_io,
 )
-from harness import DEFAULT_TIMEOUT, FENCEVOL, MIB, wait_until
+from harness import DEFAULT_TIMEOUT, FENCEVOL, KIB, MIB, wait_until
+from store_files import get_store_path, wait_for_reason
 from test_pairs import get_targets
 
 DISK_SIZE = 8 * MIB + 512
@@ -159,6 +160,72 @@ def test_closed_disk_keeps_its_content_holes_and_settings(cluster):
     with open_disk(cluster.hosts[0], "vm") as handle:
         assert handle.pread(8, (1 << 40) - 8) == b"\0\0\0\0last"
     wait_for_entry_count(cluster, 1)
+
+
+def test_zeros_keep_their_space_in_a_full_destination(cluster):
+    host = cluster.hosts[0]
+    with open_disk(host, "vm") as handle:
+        handle.zero(3 * MIB + 4 * KIB, 0, nbd.CMD_FLAG_NO_HOLE)
+        handle.pread(MIB, 0)  # The cache takes these blocks for holes.
+        handle.pwrite(bytes(64 * KIB), 4 * MIB)
+        move_disk(cluster, 1)
+    cluster.run_cli("disk", "create", "filler", "--size", "1G", "--pair", 1)
+    with open_disk(host, "filler") as handle:
+        end = 0
+        for length in [MIB, 64 * KIB, 4 * KIB]:
+            with pytest.raises(nbd.Error, match="ENOSPC"):
+                while True:
+                    handle.pwrite(b"\1" * length, end, nbd.CMD_FLAG_FUA)
+                    end += length
+    verify_disk(host, "vm", bytes(DISK_SIZE))
+    with open_disk(host, "vm") as handle:
+        handle.pwrite(b"\2" * (3 * MIB + 4 * KIB), 0, nbd.CMD_FLAG_FUA)
+        handle.pwrite(b"\2" * 64 * KIB, 4 * MIB, nbd.CMD_FLAG_FUA)
+        # The holes of those extents have stayed holes. Each data shard may have some quota left.
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            handle.pwrite(b"\2" * 2 * MIB, 3 * MIB, nbd.CMD_FLAG_FUA)
+
+
+@pytest.mark.parametrize("damage", ["old_and_current", "blank_and_current", "old_and_blank"])
+def test_replaced_destination_stores_lose_no_moved_disk_silently(cluster, damage):
+    """The monitors' floors may be from before the move, because it does not wait for them."""
+    content = fill_disk(cluster.hosts[0], "vm")
+    targets = get_targets(cluster, 1)
+    paths = [get_store_path(target) for target in targets]
+    cluster.stop_cluster()
+    old_copy = shutil.copy(paths[0], cluster.scratch_directory / "old")
+    cluster.reopen_cluster()
+    move_disk(cluster, 1)
+    # Without a current store, the record of the commits is in the memory of the other nodes.
+    stopped_nodes = targets if damage == "old_and_blank" else cluster.nodes
+    cluster.cut_power(stopped_nodes)
+    for path, state in zip(paths, damage.split("_and_")):
+        if state != "current":
+            path.rename(path.with_suffix(".current"))
+        if state == "old":
+            shutil.copy(old_copy, path)
+    for node in stopped_nodes:
+        node.start_process()
+    if damage == "old_and_blank":
+        wait_for_reason(cluster, targets[0], "old copy")
+        for target, path in zip(targets, paths):
+            target.kill_process()
+            path.with_suffix(".current").rename(path)
+            target.start_process()
+    cluster.run_cli("wait")
+    cluster.run_cli("disk", "export", "vm", cluster.scratch_directory / "image")
+    assert_same_bytes((cluster.scratch_directory / "image").read_bytes(), content)
+    wait_for_entry_count(cluster, 1)
+
+
+def test_disk_of_a_lost_owner_is_moved_by_the_host_of_that_owner(cluster):
+    for pair, host in zip([1, 0], cluster.hosts):
+        attach_export(host, "vm")
+        cluster.cut_power([host])
+        host.start_process()
+        cluster.run_cli("wait")
+        cluster.run_cli("disk", "move", "vm", "--pair", pair)
+        assert describe_disk(cluster)["pair"] == pair
 
 
 @pytest.mark.parametrize("has_token", [True, False])

@@ -43,6 +43,22 @@ Task<Result<const NodeConfig*>> select_mover(AdminContext context, std::string n
   co_return find_node(context.cluster, NodeRole::host, users.hosts.front());
 }
 
+// Returns null unless the disk has an owner on an active host.
+Task<const NodeConfig*> find_owner_host(AdminContext context, std::string name) {
+  const DescribeDiskRequest request{name};
+  const auto description = co_await query_host(context, request, request_timeout);
+  co_return description
+      ? find_node(context.cluster, NodeRole::host, description->owner_host).value_or(nullptr)
+      : nullptr;
+}
+
+Task<Result<MoveProgress>> request_move(EventLoop& loop, const NodeConfig& host,
+                                        MoveDiskRequest request, Duration timeout) {
+  TaskScope progress_task;
+  progress_task.spawn(print_progress(loop, host, request.name));
+  co_return co_await call_host(loop, host.address, request, timeout);
+}
+
 Status check_pair_exists(const PairSet& pairs, PairIndex pair) {
   if (to_integer(pair) >= pairs.get_count()) {
     return make_error(ErrorCode::not_found, "pair {} does not exist; the last pair is {}", pair,
@@ -152,15 +168,20 @@ Task<Status> move_disk(AdminContext context, std::string name, PairIndex destina
   if (Status status = validate_stored_disk_name(name); !status) {
     co_return status;
   }
-  const Result<const NodeConfig*> host = co_await select_mover(context, name);
+  Result<const NodeConfig*> host = co_await select_mover(context, name);
   if (!host) {
     co_return forward_error(host);
   }
-  TaskScope progress_task;
-  progress_task.spawn(print_progress(context.loop, **host, name));
   const MoveDiskRequest request{name, destination};
-  const Result<MoveProgress> result =
-      co_await call_host(context.loop, (*host)->address, request, timeout);
+  Result<MoveProgress> result = co_await request_move(context.loop, **host, request, timeout);
+  // Only its own host knows whether an owner that does not have the disk open will resume.
+  if (!result && result.error().code == ErrorCode::busy) {
+    if (const NodeConfig* owner_host = co_await find_owner_host(context, name);
+        owner_host != nullptr && owner_host != *host) {
+      host = owner_host;
+      result = co_await request_move(context.loop, **host, request, timeout);
+    }
+  }
   if (!result) {
     const bool is_unanswered = result.error().code == ErrorCode::timeout ||
                                result.error().code == ErrorCode::connection_closed;

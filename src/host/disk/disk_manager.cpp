@@ -429,15 +429,18 @@ class DiskManagerImpl final : public DiskManager {
         get_header_block(disk->id), inspection_.catalog.read_header(disk->id));
     co_return last_header.map([&](const DiskHeader& header) {
       const HostEntry* host = volume_.get_view().find_host(header.writer.host);
+      const HostEntry* owner_host = header.find_owner_host(volume_.get_view());
       DiskInfo info = get_export_info(*disk, name);
       info.is_write_through = header.is_write_through;
-      return DiskDescription{info,
-                             header.writer.policy,
-                             *allocated_size,
-                             header.writer.open_number != 0 && host != nullptr ? host->name : "",
-                             suspended_hosts,
-                             static_cast<uint32_t>(chain->layer_ids.size()),
-                             header.limits};
+      return DiskDescription{
+          info,
+          header.writer.policy,
+          *allocated_size,
+          header.writer.open_number != 0 && host != nullptr ? host->name : "",
+          suspended_hosts,
+          static_cast<uint32_t>(chain->layer_ids.size()),
+          header.limits,
+          owner_host != nullptr && owner_host->state == HostState::active ? owner_host->name : ""};
     });
   }
 

@@ -53,6 +53,7 @@ struct DiskDescription {
   std::vector<std::string> suspended_hosts;  // Their clients of the disk wait for their restart.
   uint32_t layer_count = 1;
   DiskLimits limits;
+  std::string owner_host;  // Of the attached owner, if that host is active; otherwise empty.
 };
 
 // What the single-writer policy knows about one client process and one disk. It is part of the

@@ -1,5 +1,7 @@
 // The stored structures of the metadata shard and their addresses; see docs/internals/formats.md.
 // Each structure is the encoded payload of one block, and all zeros is its empty state.
+// Zeros follow each encoding, so an appended field reads as zero in an older block. The exceptions
+// are the catalog pages, entry copies and client blocks that a release before 0.3.0 wrote last.
 // make_substitute() returns a value that is safe to use in place of a damaged block of `version`.
 #pragma once
 
@@ -172,6 +174,10 @@ struct DiskHeader {
       return early_openers;
     }
     return {last_foreign_open != 0 ? several : (open_count != 0 ? one : none), last_opener};
+  }
+  // Returns null unless an owner is attached.
+  const HostEntry* find_owner_host(const View& view) const {
+    return attachments.is_attached ? view.find_host(attachments.owner.host) : nullptr;
   }
   void count_open(HostId host) {
     if (std::exchange(last_opener, host) != host) {

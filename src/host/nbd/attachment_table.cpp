@@ -433,6 +433,13 @@ std::vector<AttachmentKey> AttachmentTable::list_open_attachments(uint64_t disk_
   return keys;
 }
 
+bool AttachmentTable::has_suspended_attachment(uint64_t disk_id) const {
+  return std::ranges::any_of(records_, [disk_id](const auto& record) {
+    return record.second.state == ClientState::suspended &&
+           record.second.position.disk_id == disk_id;
+  });
+}
+
 bool AttachmentTable::is_movable(const AttachmentKey& key) const {
   const Entry& entry = *entries_.at(key);
   return entry.is_confirmed && !entry.is_locked && !entry.needs_commit && !is_stopping_ &&

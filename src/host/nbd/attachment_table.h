@@ -67,6 +67,7 @@ class AttachmentTable {
 
   // For ClientTransfer. Returns the attachments that have the disk open.
   std::vector<AttachmentKey> list_open_attachments(uint64_t disk_id) const;
+  bool has_suspended_attachment(uint64_t disk_id) const;
   // Whether the attachment is open and no operation of it is running.
   bool is_movable(const AttachmentKey& key) const;
   // While it is set, no operation of the attachment starts.

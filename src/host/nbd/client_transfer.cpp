@@ -30,6 +30,9 @@ Status ClientTransfer::check_clients(size_t handle_count, DiskPolicy policy) con
       return refuse("its VM's migration has had no handover");
     }
   }
+  if (source_->get_attachments().has_suspended_attachment(disk_.id)) {
+    return refuse("one of its attachments has yet to resume");
+  }
   const std::vector<ClientConnection*> connections = list_connections();
   const LockHolders holders = server_.list_lock_holders();
   for (const ClientConnection* connection : connections) {

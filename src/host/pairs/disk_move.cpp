@@ -268,12 +268,12 @@ Task<Status> DiskMove::copy_chunk(MoveChunk chunk, bool is_first_pass) {
   if (chunk.is_hole) {
     co_return co_await destination_.run_task(&MoveSide::discard_range, chunk.range);
   }
-  Result<Bytes> data = co_await source_.run_task(&MoveSide::read_range, chunk.range);
-  if (!data) {
-    co_return forward_error(data);
+  Result<ChunkContent> content = co_await source_.run_task(&MoveSide::read_range, chunk.range);
+  if (!content) {
+    co_return forward_error(content);
   }
   const Status status = co_await destination_.run_task(&MoveSide::write_range, chunk.range.offset,
-                                                       std::move(*data), is_first_pass);
+                                                       std::move(*content), is_first_pass);
   progress_.copied_bytes += chunk.range.length;
   co_return add_error_context(fmt::format("cannot write to pair {}", entry_.move->destination),
                               status);

@@ -4,6 +4,7 @@
 
 #include "host/host_admin.h"
 #include "runtime/loop/concurrency.h"
+#include "simulation/application_client.h"
 #include "simulation/client_call.h"
 #include "simulation/faults.h"
 #include "simulation/simulator/environment.h"
@@ -38,12 +39,16 @@ class MoveScenario : public testing::WithParamInterface<uint64_t>, public PairSc
   }
 
   void SetUp() override {
+    create_disk();
+    tasks.spawn(run_vms());
+    tasks.spawn(run_moves());
+  }
+
+  void create_disk() {
     PairScenario::SetUp();
     const CreateDisksRequest creation{
         {disk_name}, slot_count * slot_spacing, DiskPolicy::single_writer};
     ASSERT_TRUE(simulator.run_task(send_request(0, creation)));
-    tasks.spawn(run_vms());
-    tasks.spawn(run_moves());
   }
 
   template <class Request>
@@ -241,6 +246,75 @@ class FaultlessMoves : public MoveScenario {};
 class FaultyMoves : public MoveScenario {};
 class InterruptedCommits : public MoveScenario {};
 
+// The disk is in pair 0 and has an attached VM. Each test starts its own move.
+class SingleMove : public MoveScenario {
+ protected:
+  static constexpr PairIndex destination{1};
+
+  void SetUp() override {
+    create_disk();
+    ASSERT_TRUE(simulator.run_task(send_request(0, MoveDiskRequest{disk_name, PairIndex{}})));
+    tasks.spawn(run_vms());
+    ASSERT_TRUE(simulator.run_until([&] { return connection_count == 1; }, 10s));
+  }
+
+  ClusterNode& get_vm_host() { return cluster.get_node(Role::host, *workload.vm_host); }
+
+  HostEntry fetch_vm_host_entry() {
+    const std::vector<HostEntry> hosts = simulator.run_task(cluster.fetch_status())->view.hosts;
+    return *std::ranges::find(hosts, cluster.get_config().hosts[*workload.vm_host].name,
+                              &HostEntry::name);
+  }
+
+  void crash_and_restart_vm_host() {
+    faults.record_disruption(get_vm_host(), 5s);
+    get_vm_host().process->kill_process();
+    cluster.start_node(get_vm_host());
+  }
+};
+
+TEST_P(SingleMove, DiskStaysForAnOwnerWhoseHostHasJustJoined) {
+  const HostEpoch epoch = fetch_vm_host_entry().epoch;
+  crash_and_restart_vm_host();
+  for (HostEntry host; host.epoch <= epoch || host.state != HostState::active;) {
+    ASSERT_LT(cluster.get_time(), 60s);
+    host = fetch_vm_host_entry();
+  }
+  get_vm_host().process->pause_process();
+  simulator.run_for(200ms);  // The other hosts learn of the join.
+  const MoveDiskRequest request{disk_name, destination};
+  EXPECT_FALSE(simulator.run_task(send_request((*workload.vm_host + 1) % host_count, request)));
+  get_vm_host().process->resume_process();
+  ASSERT_TRUE(simulator.run_until([&] { return connection_count == 2; }, 60s));
+  EXPECT_TRUE(simulator.run_task(send_request(*workload.vm_host, request)));
+  stop_and_check();
+  EXPECT_EQ(vm_count, 1);
+}
+
+TEST_P(SingleMove, LockThatIsRequestedDuringTheCommitPreventsAResumption) {
+  const CreateDisksRequest creation{{"locks"}, mebibyte, DiskPolicy::shared};
+  ASSERT_TRUE(simulator.run_task(send_request(0, creation, destination)));
+  auto& application = process->create_object<ApplicationClient>(*process);
+  bool is_open = false;
+  application.get_tasks().spawn(application.open_disk("locks"),
+                                [&](bool result) { is_open = result; });
+  ASSERT_TRUE(simulator.run_until([&] { return is_open; }, 10s));
+
+  const uint64_t commit_count = named_counter<"move.commit_started">;
+  bool has_moved = false;
+  tasks.spawn(send_request(*workload.vm_host, MoveDiskRequest{disk_name, destination}),
+              [&](const Result<MoveProgress>& result) { has_moved = result.has_value(); });
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return named_counter<"move.commit_started"> > commit_count; }, 10s));
+  const nbd::Big64 lock_length{1};
+  application.send_request({.command = nbd::command_lock}, nbd::get_wire_bytes(lock_length));
+  ASSERT_TRUE(simulator.run_until([&] { return has_moved && application.has_promise(); }, 10s));
+
+  crash_and_restart_vm_host();
+  ASSERT_TRUE(simulator.run_until([&] { return connection_count == 2; }, 60s));
+  EXPECT_GT(vm_count, 1) << "the VM has resumed without its lock";
+}
+
 TEST_P(FaultlessMoves, VmKeepsItsConnection) {
   ASSERT_TRUE(simulator.run_until([&] { return connection_count == 1; }, 10s));
   ASSERT_TRUE(simulator.run_until([&] { return move_count >= 20; }, 20s));
@@ -286,6 +360,7 @@ TEST_P(InterruptedCommits, AttachmentResumesInThePairOfItsDisk) {
   EXPECT_TRUE(seed % 3 != 1 || named_counter<"move.attachment_followed"> > followed_count);
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, SingleMove, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedCommits, testing::Values(1, 2, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultlessMoves, testing::Range<uint64_t>(0, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultyMoves,

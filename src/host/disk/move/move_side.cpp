@@ -1,7 +1,9 @@
 #include "host/disk/move/move_side.h"
 
+#include "base/check.h"
 #include "base/counters.h"
 #include "host/disk/catalog/disk_name.h"
+#include "host/disk/layers/layer_lookup.h"
 #include "host/disk/move/change_tracker.h"
 #include "runtime/loop/concurrency.h"
 
@@ -74,10 +76,8 @@ Task<Status> MoveSide::open_source(std::string name, MoveRecord record) {
   if (!header) {
     co_return forward_error(header);
   }
-  // An owner resumes after a fence only in this pair.
-  if (const HostEntry* host = volume_.get_view().find_host(header->attachments.owner.host);
-      header->attachments.is_attached && host != nullptr && may_resume_after_fence(*host)) {
-    co_return make_waiting_client_error(name, host->name);
+  if (Status status = check_owner_host(*header); !status) {
+    co_return status;
   }
   policy_ = header->writer.policy;
   const Status plain_status = co_await context_.claims.check_plain_hosts(header->plain_hosts);
@@ -85,6 +85,21 @@ Task<Status> MoveSide::open_source(std::string name, MoveRecord record) {
   tracker_ = std::make_shared<ChangeTracker>(context_.layers.store.get_context().loop, entry_.size);
   reference_->get_chain().set_change_tracker(tracker_);
   co_return co_await flush_writes();  // The first pass covers the untracked modifications.
+}
+
+// An owner resumes after a fence or a crash only in this pair. From its host's join until then, it
+// has neither a claim nor a reservation, so only that host knows of it.
+Status MoveSide::check_owner_host(const DiskHeader& header) const {
+  const HostEntry* host = header.find_owner_host(volume_.get_view());
+  if (host == nullptr || header.attachments.owner.host == volume_.get_identity().host) {
+    return {};
+  }
+  if (host->state == HostState::active) {
+    return make_error(ErrorCode::busy, "disk '{}' is attached on {}, so only that host can move it",
+                      entry_.name, host->name);
+  }
+  return may_resume_after_fence(*host) ? make_waiting_client_error(entry_.name, host->name)
+                                       : Status();
 }
 
 Task<Status> MoveSide::check_no_snapshots() {
@@ -137,13 +152,38 @@ Task<Result<std::vector<MoveChunk>>> MoveSide::list_chunks(std::vector<DiskRange
   co_return chunks;
 }
 
-Task<Result<Bytes>> MoveSide::read_range(DiskRange range) {
+Task<Result<ChunkContent>> MoveSide::read_range(DiskRange range) {
   Bytes data(range.length);
   if (const Status status = co_await reference_->get_chain().read(range.offset, data); !status) {
     co_return forward_error(add_error_context(
         fmt::format("cannot read disk '{}' at offset {}", entry_.name, range.offset), status));
   }
-  co_return data;
+  for (size_t offset = 0; offset < data.size(); offset += block_size) {
+    if (is_zero_block(data, offset)) {
+      const BlockMask allocated_blocks = co_await find_allocated_blocks(range);
+      co_return ChunkContent{std::move(data), allocated_blocks};
+    }
+  }
+  co_return ChunkContent{std::move(data)};
+}
+
+// The cache may count a reserved block as unmapped, and the primary lacks the uncommitted writes.
+Task<BlockMask> MoveSide::find_allocated_blocks(DiskRange range) {
+  const std::array head_id{reference_->get_chain().get_chain().layer_ids.front()};
+  LayerLookup lookup(context_.layers.store);
+  co_await lookup.find_blocks(head_id, range.offset / extent_size,
+                              BlockMask::make_covering(range.offset % extent_size, range.length),
+                              LayerLookup::Precision::exact);
+  if (lookup.get_layers().empty() || !lookup.get_layers().front().address) {
+    co_return lookup.get_unknown_blocks();
+  }
+  const ExtentAddress extent = *lookup.get_layers().front().address;
+  const Result<Bytes> reply = co_await await_callback<Result<Bytes>>([&](auto done) {
+    volume_.execute_direct(extent, {0, extent_size}, ReadBlockMask{}, std::move(done));
+  });
+  const std::optional<BlockMask> stored = reply ? decode<BlockMask>(*reply) : std::nullopt;
+  FENCEVOL_CHECK(stored.has_value(), "the mask of extent {} is malformed", extent.extent);
+  co_return *stored | lookup.get_occupied_blocks();
 }
 
 Task<Result<DiskHeader>> MoveSide::read_header() {
@@ -195,28 +235,38 @@ Task<Status> MoveSide::create_destination(CatalogEntry source, Cancellation canc
   co_return co_await reference_->wait_for_writable_lock();
 }
 
-Task<Status> MoveSide::write_range(uint64_t offset, Bytes data, bool is_first_pass) {
+Task<Status> MoveSide::write_range(uint64_t offset, ChunkContent content, bool is_first_pass) {
+  enum class BlockClass : uint8_t { data, reservation, hole };
+  const ByteView data = content.data;
+  const auto classify_block = [&](size_t begin) {
+    if (!is_zero_block(data, begin)) {
+      return BlockClass::data;
+    }
+    const bool is_allocated =
+        content.allocated_blocks.test((offset + begin) % extent_size / block_size);
+    return is_allocated ? BlockClass::reservation : BlockClass::hole;
+  };
   const DiskInfo info = get_info();
   std::vector<Task<Status>> tasks;
   for (size_t begin = 0, end = 0; begin < data.size(); begin = end) {
-    const bool is_zero = is_zero_block(data, begin);
+    const BlockClass block_class = classify_block(begin);
     do {
       end = std::min<size_t>(end + block_size, data.size());
-    } while (end < data.size() && is_zero_block(data, end) == is_zero);
-    if (!is_zero) {
-      const ByteView part = ByteView(data).subspan(begin, end - begin);
-      tasks.push_back(reference_->get_chain().write(info, offset + begin, part));
-    } else if (!is_first_pass) {
-      tasks.push_back(discard_range({offset + begin, end - begin}));
+    } while (end < data.size() && classify_block(end) == block_class);
+    if (block_class == BlockClass::data) {
+      tasks.push_back(
+          reference_->get_chain().write(info, offset + begin, data.subspan(begin, end - begin)));
+    } else if (block_class == BlockClass::reservation || !is_first_pass) {
+      tasks.push_back(zero_range({offset + begin, end - begin}, block_class == BlockClass::hole));
     }
   }
   co_return co_await run_concurrently(std::move(tasks));
 }
 
-Task<Status> MoveSide::discard_range(DiskRange range) {
+Task<Status> MoveSide::zero_range(DiskRange range, bool deallocate) {
   const DiskInfo info = get_info();
-  co_return co_await reference_->get_chain().zero(info, range.offset, range.length,
-                                                  /*deallocate=*/true, no_cancellation);
+  co_return co_await reference_->get_chain().zero(info, range.offset, range.length, deallocate,
+                                                  no_cancellation);
 }
 
 Task<Status> MoveSide::flush_writes() {

@@ -29,6 +29,11 @@ struct MoveChunk {
   bool is_hole = false;
 };
 
+struct ChunkContent {
+  Bytes data;
+  BlockMask allocated_blocks;  // Of the chunk's extent. Only the bits of zero blocks are valid.
+};
+
 class MoveSide {
  public:
   MoveSide(const MoveContext& context, Condition& exclusion_ended)
@@ -53,16 +58,17 @@ class MoveSide {
   size_t count_handles() const { return reference_->get_client_count() - 1; }
   DiskPolicy get_policy() const { return policy_; }
   Task<Result<std::vector<MoveChunk>>> list_chunks(std::vector<DiskRange> ranges);
-  Task<Result<Bytes>> read_range(DiskRange range);
+  Task<Result<ChunkContent>> read_range(DiskRange range);
   // The result stays current only while the clients are paused.
   Task<Result<DiskHeader>> read_header();
   Task<Status> commit_move();
 
   // For the destination. `cancellation` confirms the name, as for a creation.
   Task<Status> create_destination(CatalogEntry source, Cancellation cancellation);
-  // Zero blocks become holes. With `is_first_pass`, the range is known to be a hole.
-  Task<Status> write_range(uint64_t offset, Bytes data, bool is_first_pass);
-  Task<Status> discard_range(DiskRange range);
+  // Zero blocks become reservations if they have space in the source, and otherwise holes. With
+  // `is_first_pass`, the range is known to be a hole.
+  Task<Status> write_range(uint64_t offset, ChunkContent content, bool is_first_pass);
+  Task<Status> discard_range(DiskRange range) { return zero_range(range, /*deallocate=*/true); }
   Task<Status> flush_writes();
   // `header` is in the terms of this pair. `tokens` and the plain clients may then reopen the disk.
   Task<Status> write_header(DiskHeader header, std::vector<ClientToken> tokens);
@@ -83,7 +89,11 @@ class MoveSide {
   Task<Status> release_locks();
 
  private:
+  Status check_owner_host(const DiskHeader& header) const;
   Task<Status> check_no_snapshots();
+  // Returns the blocks of `range`, which is within one extent, that have space in the head layer.
+  Task<BlockMask> find_allocated_blocks(DiskRange range);
+  Task<Status> zero_range(DiskRange range, bool deallocate);
   Task<Status> open_disk();
   DiskInfo get_info() const { return {entry_.id, entry_.name, entry_.size}; }
 
