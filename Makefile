@@ -1,5 +1,5 @@
 # Each target first installs the Debian packages that it needs and that are missing.
-.PHONY: build package test demo lint clean
+.PHONY: build package test upgrade-test demo lint clean
 
 build:
 	@scripts/install-packages build
@@ -13,6 +13,13 @@ package:
 test:
 	@scripts/install-packages build test
 	@scripts/run-tests $(STAGES)
+
+# It builds the earlier releases from the git history, which `make test` has no time for.
+upgrade-test:
+	@scripts/install-packages build test
+	@scripts/build release fencevol fault_shim
+	@tests/upgrade/build-releases
+	@/usr/bin/python3 -m pytest -q -n 4 tests/upgrade
 
 demo: build
 	@scripts/demo
