@@ -13,6 +13,9 @@ namespace {
 constexpr Duration transit_queue_delay = 1500us;
 // A busy data thread of the primary adds a few milliseconds to every round trip.
 constexpr Duration transit_start_delay = 10ms;
+// The transit includes the wait for an iteration of the primary's thread, of which a commit takes
+// several. Shorter iterations would lower that thread's throughput (journal/fleet-variants.md).
+constexpr Duration max_iteration_delay = 5ms;
 
 using BlockBatch = boost::container::static_vector<CachedBlock*, blocks_per_extent>;
 
@@ -226,7 +229,8 @@ void WritePipeline::update_rate(const CommitNotice& notice) {
   }
   if (const std::optional<TimePoint> send_time = sent_.find_send_time(notice.sequence)) {
     const TimePoint now = loop_.get_time();
-    transit_rate_->record_delay(now, now - *send_time - notice.commit_delay);
+    transit_rate_->record_delay(now, now - *send_time - notice.commit_delay,
+                                std::min(notice.commit_delay, max_iteration_delay));
   }
   scheduler_.set_block_interval(
       std::max(notice.block_interval, transit_rate_->get_block_interval()));

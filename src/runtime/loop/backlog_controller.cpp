@@ -39,10 +39,11 @@ bool has_fallen(Duration delay, Duration earlier_delay) {
 
 }  // namespace
 
-void BacklogController::record_delay(TimePoint now, Duration delay) {
-  round_min_delay_ = std::min(round_min_delay_, std::max<Duration>(delay, 1us));
-  min_delay_ = std::min(min_delay_, round_min_delay_);
-  base_delay_ = std::min(base_delay_, round_min_delay_);
+void BacklogController::record_delay(TimePoint now, Duration delay, Duration batching_delay) {
+  delay = std::max<Duration>(delay, 1us);
+  min_delay_ = std::min(min_delay_, delay);
+  base_delay_ = std::min(base_delay_, delay);
+  round_min_delay_ = std::min(round_min_delay_, std::max(delay - batching_delay, base_delay_));
   if (now - round_start_time_ < get_target_delay() / 2) {
     return;
   }

@@ -18,8 +18,9 @@ class BacklogController {
   BacklogController(Duration start_delay, Duration queue_delay)
       : start_delay_(start_delay), queue_delay_(queue_delay) {}
 
-  // A request has completed at `now`, and spent `delay` on the path.
-  void record_delay(TimePoint now, Duration delay);
+  // A request has completed at `now`, and spent `delay` on the path. Up to `batching_delay` of it
+  // is the wait for a batch, which does not count as a queue.
+  void record_delay(TimePoint now, Duration delay, Duration batching_delay = {});
   BlockInterval get_block_interval() const { return block_interval_; }
 
  private:

@@ -208,6 +208,49 @@ TEST_F(WorkConservation, AnOverloadedDiskWithJitterStaysBusy) {
   EXPECT_LT(get_p99(busy_disk_count), 100);
 }
 
+// The primary's thread is the limit. A request and its notice together wait for one or two of its
+// iterations, and the commit takes two more.
+class BusyThread : public WorkConservation {
+ protected:
+  void SetUp() override {
+    WorkConservation::SetUp();
+    batch_timer = get_loop().create_timer([this] { run_iteration(); });
+    run_iteration();
+  }
+
+  void run_iteration() {
+    MemoryLog& log = get_data_log();
+    if (batch_record_count > 0) {
+      log.commit_records(batch_record_count);
+    }
+    batch_record_count = appended_record_count;
+    appended_record_count = log.count_uncommitted_records() - batch_record_count;
+    const auto block_count = static_cast<int64_t>(log.count_uncommitted_bytes() / block_size);
+    const Duration duration = iteration_cost + block_cost * block_count / 2;
+    for (size_t host = 0; host < host_count; ++host) {
+      get_link_conditions(host).min_latency = std::min<Duration>(duration, 15ms);
+      get_link_conditions(host).max_latency = 2 * get_link_conditions(host).min_latency;
+    }
+    batch_timer->start(duration);
+  }
+
+  Duration iteration_cost = 50us;
+  Duration block_cost{};
+  size_t appended_record_count = 0;
+};
+
+TEST_F(BusyThread, TheLimitEndsAfterAnOverloadAlthoughIterationsStayLong) {
+  add_fleet();
+  simulator.run_for(100ms);
+  iteration_cost = 300us;
+  block_cost = 65us;
+  simulator.run_for(1s);
+  block_cost = 46us;  // The blocks take 80% of the thread's time.
+  measure(1s, 2s);
+  EXPECT_GT(get_total_rate(), 17'000);
+  EXPECT_LT(get_p99(0), 1.5 * get_p99(busy_disk_count));
+}
+
 TEST_F(FairShare, OnlyTheBusiestDisksWaitForAnOverloadedDisk) {
   disk_rate = 15'000;
   add_fleet();

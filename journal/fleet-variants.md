@@ -1,0 +1,47 @@
+# The variants of the fleet
+
+## Problem
+
+With the stores in memory, `fleet-database` had a saved-write p99 of 906 ms, `fleet-bursts` 822 and `fleet-misaligned` 9,300. In the first two, all but the busiest disks had 11 and 94.
+
+## Method
+
+All runs were on 4 or 8 cores of a machine with a load average of 50 to 100 and up to 9 cores of steal time, so tails mean little. A cluster with one shard group
+at `--scale 3` gives each data thread its full-size load. `target.poll_time` was 0, so that CPU time is work. Nothing was repeated at full size.
+
+## What each variant costs
+
+Microseconds of CPU time for each operation, in one run each at `--scale 8`:
+
+| Workload | Hosts | Targets | Cause |
+|---|---|---|---|
+| `fleet` | 34 | 31 | |
+| `fleet-misaligned` | 45 | 42 | Each write changes two blocks, and first reads those that are not cached |
+| `fleet-database` | 48 | 45 | A round trip and a record for each write, instead of for five |
+
+The fleet keeps the data threads 71% busy, so 1.4 times that saturates them. A saturated thread has longer iterations with larger batches, and then needs less for each
+operation: 25 us in `fleet-database` at 1.4 times its rate. So the threads can carry that workload, and its backlog had another cause.
+
+## A busy thread looked like a slow link
+
+A host limits the rate of its disks when the round trip, without the commit, has a standing queue of 10 ms, and then holds that part at 1.5 ms. That suits a link, which
+has no cost for each batch. But the same part includes the wait for the primary's current iteration. After one overload, such as a prefill, the limit kept the iterations
+short, which made them inefficient, which kept the limit.
+
+That part of the transit now does not count which is below the commit's own delay, up to 5 ms. A commit takes several iterations, so it is long when they are, and short
+when only the link is full. This needed no change of the protocol.
+
+`BusyThread` in `fair_share_test.cpp` models a thread with a cost for each iteration and for each block. It is overloaded for 1 s, and then has a load that it can carry.
+Each cell has the p99 in ms of the third second after that, of all disks and of all but the busiest:
+
+| Iteration; block, us | Share of the thread for blocks | Before | After |
+|---|---|---|---|
+| 150; 46 | 80% | 8; 8 | 11; 11 |
+| 150; 52 | 91% | 211; 12 | 15; 15 |
+| 300; 46 | 80% | 396; 10 | 13; 12 |
+| 300; 52 | 91% | 608; 17 | 27; 27 |
+
+The price is paid in a lasting overload. With 400 and 70 us, or 122% of the thread, the quiet disks have 78 ms instead of 38, and the thread carries 13,450 blocks/s instead of 12,830.
+
+My first parameters showed no difference, because the limit ended by itself. Real processes show the symptom, with `scheduler.rate_limited` rising only
+during the backlog, but two alternating pairs of runs decided nothing: 7,785 and 1,300 ms before and 27 and 2,919 after, in the order of their steal time.
