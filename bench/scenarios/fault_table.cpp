@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/posix.h"
 #include "bench/scenarios/host_scenarios.h"
 #include "bench/scenarios/target_scenarios.h"
 #include "protocol/geometry.h"
@@ -165,8 +166,12 @@ void inject_host_death_in_resync(ScenarioRun& run, const Phase& /*baseline*/) {
   lose_host(run, resync_lost_host_index);
 }
 
-void set_disk_delay(const std::filesystem::path& path, int64_t delay_ms) {
-  const ShimFaults faults{.disk_delay_ms = delay_ms, .unreadable_offset = -1};
+enum class DiskFault : uint8_t { none, slow, unreadable };
+
+void set_disk_fault(const std::filesystem::path& path, DiskFault fault) {
+  const ShimFaults faults{.disk_delay_ms = fault == DiskFault::slow ? slow_disk_delay_ms : 0,
+                          .fails_reads = fault == DiskFault::unreadable ? 1 : 0,
+                          .unreadable_offset = -1};
   std::ofstream(path, std::ios::app).close();
   // The target has mapped the file, so it must not be truncated.
   std::fstream file(path, std::ios::in | std::ios::out);
@@ -179,19 +184,24 @@ std::filesystem::path get_shim_path() {
   return get_own_executable().parent_path().parent_path() / "tests/libfault_shim.so";
 }
 
-void inject_slow_disk(ScenarioRun& run, const Phase& baseline) {
+void inject_disk_fault(ScenarioRun& run, const Phase& baseline, DiskFault fault) {
   const auto directory = std::filesystem::absolute(run.session.get_options().directory / "faults");
+  const std::filesystem::path path = directory / failing_target;
   std::filesystem::create_directory(directory);
-  set_disk_delay(directory / failing_target, 0);
-  run.cluster.stop_node(failing_target);
-  run.start_node(failing_target, {"LD_PRELOAD=" + get_shim_path().string(),
-                                  "FENCEVOL_FAULT_DIRECTORY=" + directory.string()});
-  wait_for_fail_back(run);
-  end_fault_phase(run);
+  set_disk_fault(path, DiskFault::none);
+  // The other faults are measured without the shim.
+  const std::string preload = "LD_PRELOAD=" + get_shim_path().string();
+  const pid_t pid = run.cluster.find_pid(failing_target).value_or(0);
+  if (read_text_file(fmt::format("/proc/{}/environ", pid)).value_or("").find(preload) ==
+      std::string::npos) {
+    run.cluster.stop_node(failing_target);
+    run.start_node(failing_target, {preload, "FENCEVOL_FAULT_DIRECTORY=" + directory.string()});
+    wait_for_fail_back(run);
+  }
 
-  run.recorder.begin_phase("slow", true);
-  const Duration fault_time = run.events.record_action("slow down", failing_target);
-  set_disk_delay(directory / failing_target, slow_disk_delay_ms);
+  run.recorder.begin_phase("onset", true);
+  const Duration fault_time = run.events.record_action("disk fault", failing_target);
+  set_disk_fault(path, fault);
   run.fleet.wait_for_duration(slow_target_deadline);
   const Phase onset = run.recorder.end_phase();
   run.recorder.begin_phase("excluded", true);
@@ -206,9 +216,17 @@ void inject_slow_disk(ScenarioRun& run, const Phase& baseline) {
   run.session.add_finding({"p99_after_3_s_ms", compute_saved_write_p99_ms(excluded),
                            usual_latency_factor * compute_saved_write_p99_ms(baseline)});
   const TimePoint repair_time = run.fleet.get_time();
-  set_disk_delay(directory / failing_target, 0);
+  set_disk_fault(path, DiskFault::none);
   wait_for_two_copies(run);
   run.session.add_finding({"rejoin_ms", to_milliseconds(run.fleet.get_time() - repair_time)});
+}
+
+void inject_slow_disk(ScenarioRun& run, const Phase& baseline) {
+  inject_disk_fault(run, baseline, DiskFault::slow);
+}
+
+void inject_read_errors(ScenarioRun& run, const Phase& baseline) {
+  inject_disk_fault(run, baseline, DiskFault::unreadable);
 }
 
 // No disk migrates meanwhile, since its commands would fail on a stopped host.
@@ -284,6 +302,7 @@ constexpr auto faults = std::to_array<Fault>({
     {"target-silent", inject_target_pause},
     {"host-dead-in-resync", inject_host_death_in_resync, resync_lost_host_index},
     {"target-slow", inject_slow_disk},
+    {"target-unreadable", inject_read_errors},
     {"rolling-restart", run_rolling_restart},
     {"key-rotation", rotate_key},
     {"monitors-added", add_monitors},
@@ -306,8 +325,10 @@ ScenarioPlan make_fault_table_plan(const ScenarioOptions& options, uint32_t host
   if (host_count <= faulty_host_count) {
     throw SetupError("fault-table needs more than {} hosts, not {}", faulty_host_count, host_count);
   }
-  if (is_selected(options, "target-slow") && !std::filesystem::exists(get_shim_path())) {
-    throw SetupError("target-slow needs {}; build the target fault_shim", get_shim_path().string());
+  if ((is_selected(options, "target-slow") || is_selected(options, "target-unreadable")) &&
+      !std::filesystem::exists(get_shim_path())) {
+    throw SetupError("the faults of a disk need {}; build the target fault_shim",
+                     get_shim_path().string());
   }
   return {.settings = {"spare_delay=2s"},
           .auxiliary_disks = make_host_loss_plan(options, host_count).auxiliary_disks};

@@ -68,6 +68,7 @@ def test_clients_of_an_interrupted_host_resume_or_restart(unstarted_cluster, fau
         "host-dead,target-killed",
         "target-silent,host-dead-in-resync",
         "target-slow",
+        "target-unreadable",
         "rolling-restart,key-rotation",
         "monitors-added,spare",
     ],
