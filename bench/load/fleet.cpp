@@ -307,10 +307,6 @@ Fleet::PendingCount Fleet::restart_clients(uint32_t lost_host_index) {
   });
 }
 
-Fleet::PendingCount Fleet::restart_failed_clients() {
-  return restart_selected_clients(&Client::has_lost_host);
-}
-
 Fleet::PendingCount Fleet::restart_selected_clients(
     const std::function<bool(const Client&)>& is_selected) {
   PendingCount pending = make_pending_count();

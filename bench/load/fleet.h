@@ -81,8 +81,7 @@ class Fleet {
   void expect_host_loss(uint32_t host_index);
   void begin_host_loss();
   PendingCount restart_clients(uint32_t lost_host_index);
-  // Restarts only the clients that have seen an error.
-  PendingCount restart_failed_clients();
+  PendingCount restart_selected_clients(const std::function<bool(const Client&)>& is_selected);
   // From now on a client reconnects after a disconnect, and resends its unanswered requests.
   void begin_reconnects(std::optional<uint32_t> interrupted_host_index);
   // Returns once no migration runs.
@@ -95,7 +94,6 @@ class Fleet {
  private:
   // Runs `action` on all workers concurrently and waits until it has returned everywhere.
   void run_on_workers(const std::function<void(Worker&)>& action);
-  PendingCount restart_selected_clients(const std::function<bool(const Client&)>& is_selected);
   void wait_for_all_clients(const std::function<bool(const Client&)>& condition);
   void sweep_private_disks(Command command, uint32_t disk_count);
   void sweep_shared_disk(Command command);

@@ -17,6 +17,9 @@ constexpr uint32_t restarted_host_index = 1;
 constexpr uint32_t paused_host_index = 2;
 constexpr uint32_t resync_lost_host_index = 3;
 constexpr uint32_t faulty_host_count = 4;
+// The second auxiliary disk, which is on the paused host.
+constexpr uint32_t restarted_disk_index = 1;
+constexpr const char* restarted_disk_suffix = "restarted";
 
 constexpr Duration host_restart_delay = 200ms;  // That of the systemd unit.
 constexpr Duration client_poll_interval = 20ms;
@@ -79,12 +82,12 @@ Phase measure_interruption(ScenarioRun& run, uint32_t host_index,
     throw CheckError("{} clients of host index {} have neither reconnected nor failed",
                      fleet.count_clients(is_undecided), host_index);
   }
-  fleet.wait_for_clients(fleet.restart_failed_clients());
+  fleet.wait_for_clients(fleet.restart_selected_clients(&Client::has_lost_host));
   Phase phase = end_fault_phase(run);
 
   const auto add_count = [&](const char* name, auto is_counted, std::optional<double> target) {
     const size_t count = fleet.count_clients([&](const Client& client) {
-      return !client.get_options().is_shared && is_counted(client);
+      return client.get_options().is_attached && is_counted(client);
     });
     run.session.add_finding({name, static_cast<double>(count), target});
   };
@@ -112,11 +115,17 @@ void inject_host_restart(ScenarioRun& run, const Phase& /*baseline*/) {
       {"own_stall_ms", to_milliseconds(latencies.get_max()), takeover_target_ms});
 }
 
-// The clients of the shared disk wait for the paused host, and so have it fenced.
+// Nobody need wait for the paused host, since the shared blocks are in direct mode. So one of its
+// VMs restarts elsewhere, which has it fenced.
 void inject_host_pause(ScenarioRun& run, const Phase& /*baseline*/) {
   const std::string name = get_host_name(paused_host_index);
+  const std::string disk_name = run.session.get_disk_name(restarted_disk_suffix);
+  run.fleet.wait_for_clients(run.start_batch(
+      restarted_disk_index, make_strided_operations(Command::write, 0, 1, bytes_per_block, 0), 1));
   measure_interruption(run, paused_host_index, [&] {
     run.pause_node(name);
+    run.fleet.wait_for_clients(run.fleet.restart_selected_clients(
+        [&](const Client& client) { return client.get_options().disk_name == disk_name; }));
     wait_for_host_state(run, paused_host_index, "fenced");
     run.resume_node(name);
   });
@@ -330,8 +339,11 @@ ScenarioPlan make_fault_table_plan(const ScenarioOptions& options, uint32_t host
     throw SetupError("the faults of a disk need {}; build the target fault_shim",
                      get_shim_path().string());
   }
-  return {.settings = {"spare_delay=2s"},
-          .auxiliary_disks = make_host_loss_plan(options, host_count).auxiliary_disks};
+  ScenarioPlan plan = make_host_loss_plan(options, host_count);
+  plan.settings = {"spare_delay=2s"};
+  plan.auxiliary_disks.push_back(
+      {.name = restarted_disk_suffix, .size = extent_size, .host_index = paused_host_index});
+  return plan;
 }
 
 void run_fault_table(ScenarioRun& run) {

@@ -138,7 +138,12 @@ void run_scenario(const ScenarioDefinition& definition, SessionOptions session_o
                   std::move(plan.auxiliary_disks));
   session.run_script([&] {
     ScenarioRun run(session, cluster, workload, options);
-    definition.run_script(run);
+    try {
+      definition.run_script(run);
+    } catch (const CheckError&) {
+      session.set_events(run.events.fetch_events());
+      throw;
+    }
   });
 }
 
