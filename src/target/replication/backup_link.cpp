@@ -367,6 +367,14 @@ void BackupLink::on_tick() {
     close_connection({ErrorCode::timeout, "the joiner is too slow"});
     planner_.postpone_attempt();
   }
+  // The lag behind a slow peer says nothing about the recovered one.
+  if (const bool is_peer_slow = core_.should_exclude_slow_peer(peer_);
+      std::exchange(was_peer_slow_, is_peer_slow) && !is_peer_slow) {
+    planner_.end_backoff();
+    if (limiter_) {
+      limiter_->set_lagging(false);
+    }
+  }
   // The next shard's copy would keep this log from draining for the hand-over.
   if (!resync_ && (core_.view->get_preferred_primary(core_.shard) != peer_ ||
                    now - stable_since_ >= fail_back_turn_duration)) {

@@ -114,6 +114,7 @@ class BackupLink {
   CopyProgress acknowledged_progress_;
   uint64_t quota_limit_ = 0;
   bool is_peer_stopping_ = false;
+  bool was_peer_slow_ = false;  // At the last tick.
   bool accepts_hand_over_ = false;
   std::optional<uint64_t> data_capacity_;
   TimePoint connect_time_;

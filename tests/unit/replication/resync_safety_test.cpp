@@ -416,6 +416,24 @@ TEST_F(ResyncSafety, JoinerIsProposedOnlyOnceItReachesTheRequestedFloor) {
 }
 
 // Four shards write 3.2 MiB/s each, and the link carries 8 MiB/s in each direction.
+// Takes 10 ms. Returns the most uncommitted records of a shard.
+uint64_t write_to_each_shard(TestCluster& cluster, size_t shard_count, uint32_t step) {
+  uint64_t max_uncommitted_count = 0;
+  for (size_t shard = 1; shard <= shard_count; ++shard) {
+    if (OracleService* service = cluster.get_oracle(shard).service;
+        service != nullptr && !service->is_paused()) {
+      const BlockIndex first = step % 256 * 8;
+      service->write_blocks(
+          {first, first + 1, first + 2, first + 3, first + 4, first + 5, first + 6, first + 7});
+      const PrimaryLog& log = service->get_log();
+      max_uncommitted_count = std::max(
+          max_uncommitted_count, log.get_state().position.lsn - log.get_committed_position().lsn);
+    }
+  }
+  cluster.run_for(10ms);
+  return max_uncommitted_count;
+}
+
 TEST(LaggingResync, DelaysNoCommitAndEndsOnALinkThatCannotCarryAllWrites) {
   constexpr size_t shard_count = 4;
   ClusterOptions options = make_idle_options(8, 256 * mebibyte);
@@ -429,18 +447,8 @@ TEST(LaggingResync, DelaysNoCommitAndEndsOnALinkThatCannotCarryAllWrites) {
   }
   uint64_t max_uncommitted_count = 0;
   for (uint32_t step = 0; step < 6000; ++step) {
-    for (size_t shard = 1; shard <= shard_count; ++shard) {
-      if (OracleService* service = cluster.get_oracle(shard).service;
-          service != nullptr && !service->is_paused()) {
-        const BlockIndex first = step % 256 * 8;
-        service->write_blocks(
-            {first, first + 1, first + 2, first + 3, first + 4, first + 5, first + 6, first + 7});
-        const PrimaryLog& log = service->get_log();
-        max_uncommitted_count = std::max(
-            max_uncommitted_count, log.get_state().position.lsn - log.get_committed_position().lsn);
-      }
-    }
-    cluster.run_for(10ms);
+    max_uncommitted_count =
+        std::max(max_uncommitted_count, write_to_each_shard(cluster, shard_count, step));
     if (step == 300) {
       cluster.start_target(0);
     }
@@ -450,6 +458,29 @@ TEST(LaggingResync, DelaysNoCommitAndEndsOnALinkThatCannotCarryAllWrites) {
     EXPECT_EQ(entry.in_sync.size(), 2U);
     EXPECT_EQ(entry.primary, entry.replicas.front());
   }
+  cluster.verify_replicas();
+}
+
+TEST(LaggingResync, TakesNoTurnsAfterASlowTargetHasRecovered) {
+  constexpr size_t shard_count = 6;
+  ClusterOptions options = make_idle_options(8, 256 * mebibyte);
+  options.data_shard_count = shard_count;
+  TestCluster cluster(options);
+  const auto write_for = [&](Duration duration, auto is_done) {
+    for (uint32_t step = 0; step < duration / 10ms && !is_done(); ++step) {
+      write_to_each_shard(cluster, shard_count, step);
+    }
+    return is_done();
+  };
+  const auto is_marked = [&] { return cluster.get_view().targets[0].slow_part != SlowPart::none; };
+  ASSERT_FALSE(write_for(2s, is_marked));
+  cluster.get_machine(0).get_disk().set_conditions({.min_latency = 400ms, .max_latency = 400ms});
+  ASSERT_TRUE(write_for(10s, is_marked));
+  ASSERT_FALSE(write_for(8s, std::not_fn(is_marked)));
+  cluster.get_machine(0).get_disk().set_conditions({});
+  ASSERT_TRUE(write_for(40s, std::not_fn(is_marked)));
+  EXPECT_TRUE(write_for(1s, [&] { return cluster.get_view().is_fully_in_sync(TargetId{0}); }))
+      << cluster.describe_state();
   cluster.verify_replicas();
 }
 

@@ -67,6 +67,11 @@ void ResyncPlanner::postpone_attempt() {
   next_attempt_time_ = core_.get_time() + resync_backoff.max_limit;
 }
 
+void ResyncPlanner::end_backoff() {
+  retry_count_ = 0;
+  next_attempt_time_ = {};
+}
+
 // A resync that did not fit beside another shard's only copy may fit once that shard is in sync.
 void ResyncPlanner::end_backoff_if_a_replica_joined() {
   size_t in_sync_count = 0;
@@ -74,8 +79,7 @@ void ResyncPlanner::end_backoff_if_a_replica_joined() {
     in_sync_count += entry.in_sync.size();
   }
   if (in_sync_count > std::exchange(in_sync_count_, in_sync_count)) {
-    retry_count_ = 0;
-    next_attempt_time_ = {};
+    end_backoff();
   }
 }
 

@@ -23,6 +23,7 @@ class ResyncPlanner {
   void record_completion() { retry_count_ = 0; }
   // Delays the next attempt by the longest backoff.
   void postpone_attempt();
+  void end_backoff();
   // Called at each tick.
   void end_backoff_if_a_replica_joined();
 
