@@ -111,6 +111,9 @@ std::span<const ConfigKey> get_config_keys() {
       make_key("key_file", cluster, &ClusterConfig::key_file, parse_path),
       make_key("volume_size", cluster, &ClusterConfig::volume_size,
                make_size_parser(16 * mebibyte, 1024 * tebibyte, mebibyte)),
+      // With 2, no saved write has only one copy. The default is 1, because writes otherwise wait
+      // while a target is down. Set it if the loss of the last drive would cost more than those
+      // outages (journal/operations.md).
       make_key("min_copies", cluster, &ClusterConfig::min_copies, make_count_parser(1, 2)),
       make_key("data_shard_count", cluster, &ClusterConfig::data_shard_count,
                make_count_parser(1, 32)),

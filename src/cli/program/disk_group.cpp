@@ -85,6 +85,8 @@ class DiskGroup final : public CommandGroup {
         });
     set.add_option("NAME", names_)->required();
     line_.add_policy_flags(set);
+    // It lets an attachment resume after every automatic fence. It is off because each write then
+    // costs a commit; use it for a VM that must not restart (journal/host-recovery.md).
     CLI::Option* write_through = set.add_flag_callback(
         "--write-through", [this] { settings_.is_write_through = true; },
         "Commit each write before its reply, so that no fence or crash of a host loses one");
