@@ -2,14 +2,12 @@
 
 #include "base/codec.h"
 #include "base/counters.h"
+#include "target/store/log/log_end_decision.h"
 #include "target/store/parity.h"
 #include "target/store/recovery_validation.h"
 
 namespace fencevol {
 namespace {
-
-// The blocks of a segment in which a batch that starts it has its two headers.
-constexpr uint32_t header_copy_count = 2;
 
 struct StoredBatch {
   BatchHeader header;
@@ -161,65 +159,78 @@ class LogReader {
     co_return make_damage_error(cursor, ErrorCode::corruption, reason);
   }
 
-  // Fails if blocks that no torn write leaves can hide a complete batch at `cursor`.
-  Task<Status> check_no_batch_is_hidden(LogCursor cursor, std::optional<LogCursor> batch_end) {
-    const bool is_started = co_await has_batch_from(cursor);
-    const size_t damaged_count = co_await count_damaged_blocks(cursor);
-    // A complete batch has two witnesses: its header and its end marker, or both copies of the
-    // marker that names its segment. One bad block hides at most one of them.
-    const bool may_hide_batch = is_started || !cursor.has_marker_copy() || damaged_count > 1;
+  // Each read can fail, so it collects no fact that classify_log_end() would ignore.
+  Task<LogEndFacts> collect_end_facts(LogCursor cursor, std::optional<LogCursor> torn_batch_end) {
+    LogEndFacts facts{.has_marker_copy = cursor.has_marker_copy(),
+                      .is_marked = cursor.is_marked(),
+                      .is_torn = torn_batch_end.has_value()};
+    facts.has_later_batch = co_await has_batch_after(cursor);
+    facts.is_end_proven = !facts.has_later_batch && co_await is_end_proven(cursor);
+    if (facts.has_later_batch || facts.is_end_proven) {
+      co_return facts;
+    }
+    facts.is_started = co_await has_batch_from(cursor);
+    facts.has_several_bad_blocks = co_await count_damaged_blocks(cursor) > 1;
+    std::optional<LogCursor> batch_end = torn_batch_end;
     if (!batch_end) {
       batch_end = co_await find_batch_end(cursor);
     }
-    const bool has_unreadable_start = std::ranges::any_of(
-        get_possible_starts(cursor),
-        [this](Location start) { return unreadable_locations_.contains(start); });
-    if (may_hide_batch && (has_unreadable_start || co_await has_damaged_header(cursor) ||
-                           (is_started && has_unreadable_end(cursor, batch_end)))) {
-      co_return make_damage_error(cursor, ErrorCode::inconclusive,
-                                  zero_locations_.empty()
-                                      ? "may have been acknowledged"
-                                      : "may have been acknowledged: the log has sectors of zeros");
+    facts.has_bad_start = facts.may_lack_witnesses() && co_await has_bad_start(cursor);
+    facts.has_unreadable_end = has_unreadable_end(cursor, batch_end);
+    facts.has_unreadable_segment = has_unreadable_segment();
+    if (facts.may_hide_batch() || facts.has_unreadable_segment) {
+      co_return facts;
     }
-    co_return has_unreadable_segment() ? log_segments_.read_status : Status();
+    if (torn_batch_end) {
+      facts.is_torn_end_proven = facts.is_marked && co_await is_end_proven(*torn_batch_end);
+    } else if (facts.is_marked) {
+      facts.has_header = (co_await find_header_block(cursor, cursor.sequence)).has_value();
+    } else {
+      facts.has_header = co_await has_batch_from(cursor);
+    }
+    co_return facts;
   }
 
-  // The start checkpoint makes this end permanent, so no acknowledged record may follow it.
+  // The start checkpoint makes this end permanent, so no acknowledged record may follow it (I17).
   Task<Status> check_log_end(LogCursor cursor, std::optional<LogCursor> torn_batch_end) {
-    if (co_await has_batch_after(cursor)) {
+    const LogEndKind kind = classify_log_end(co_await collect_end_facts(cursor, torn_batch_end));
+    if (kind == LogEndKind::corrupt) {
       co_return co_await describe_corrupt_batch(cursor);
     }
-    if (co_await is_end_proven(cursor)) {
-      co_return {};
-    }
-    const Status tail_status = co_await check_no_batch_is_hidden(cursor, torn_batch_end);
-    // An old copy that was made during a write can end so.
-    const bool may_be_old_copy =
-        tail_status &&
-        (torn_batch_end ||
-         !(cursor.is_marked() ? (co_await find_header_block(cursor, cursor.sequence)).has_value()
-                              : co_await has_batch_from(cursor)));
-    if (may_be_old_copy &&
-        (!cursor.is_marked() || (torn_batch_end && co_await is_end_proven(*torn_batch_end)))) {
+    if (kind == LogEndKind::complete) {
       co_return {};
     }
     const KnownPositions known = co_await query_positions();
     for (const ShardContents& shard : contents_) {
-      if (!tail_status && (known.is_view_unconfirmed || !is_complete(shard, known))) {
+      const ShardVerdict verdict = decide_shard_end(
+          kind, {.has_known_records = has_known_records(shard, known),
+                 .is_position_exact = known.exact_shards.contains(shard.get_shard()),
+                 .is_view_unconfirmed = known.is_view_unconfirmed});
+      if (verdict == ShardVerdict::unknown) {
         increment_counter<"store.log_end_unknown">();
-        co_return tail_status;
       }
-      if (!has_known_records(shard, known)) {
-        co_return make_damage_error(cursor, ErrorCode::inconclusive,
-                                    may_be_old_copy
-                                        ? "has been durable, so its disk is stale or misreads it"
-                                        : "has been durable");
+      if (verdict != ShardVerdict::accepted) {
+        co_return describe_refused_end(cursor, kind);
       }
     }
-    if (!tail_status) {
+    if (kind == LogEndKind::hidden_batch || kind == LogEndKind::hidden_segment) {
       increment_counter<"store.unreadable_block_ignored">();
     }
     co_return {};
+  }
+
+  Status describe_refused_end(LogCursor cursor, LogEndKind kind) const {
+    if (kind == LogEndKind::hidden_segment) {
+      return log_segments_.read_status;
+    }
+    std::string_view reason = "has been durable";
+    if (kind == LogEndKind::hidden_batch) {
+      reason = zero_locations_.empty() ? "may have been acknowledged"
+                                       : "may have been acknowledged: the log has sectors of zeros";
+    } else if (kind == LogEndKind::interrupted) {
+      reason = "has been durable, so its disk is stale or misreads it";
+    }
+    return make_damage_error(cursor, ErrorCode::inconclusive, reason);
   }
 
   // Returns the cursor after the batch at `cursor`, if its header alone tells that.
@@ -303,7 +314,12 @@ class LogReader {
     co_return count;
   }
 
-  Task<bool> has_damaged_header(LogCursor cursor) {
+  Task<bool> has_bad_start(LogCursor cursor) {
+    if (std::ranges::any_of(get_possible_starts(cursor), [this](Location start) {
+          return unreadable_locations_.contains(start);
+        })) {
+      co_return true;
+    }
     for (const Location start : get_possible_starts(cursor)) {
       if (has_damaged_batch_header(co_await read_to_segment_end(start), context_.nonce)) {
         co_return true;
@@ -682,49 +698,6 @@ class LogReader {
 };
 
 }  // namespace
-
-Task<std::vector<LogSegments>> find_log_segments(StoreFile& file, const Superblock& superblock) {
-  constexpr uint32_t segments_per_read = 128;
-  const StoreLayout& layout = superblock.layout;
-  std::vector<LogSegments> groups(layout.group_count);
-  AlignedBuffer buffer(segments_per_read * header_copy_count * block_size);
-  for (SegmentIndex first = layout.get_first_segment(); first < layout.segment_count;
-       first += segments_per_read) {
-    const uint32_t block_count =
-        std::min(segments_per_read, layout.segment_count - first) * header_copy_count;
-    TransferPlan plan;
-    for (uint32_t index = 0; index < block_count; ++index) {
-      plan.add_block(layout.get_start(first + index / header_copy_count) +
-                     index % header_copy_count);
-    }
-    TransferResult result = co_await await_callback<TransferResult>(
-        [&](auto done) { file.read(plan, std::move(buffer), std::move(done)); });
-    buffer = std::move(result.buffer);
-    for (uint32_t index = 0; index < block_count; index += header_copy_count) {
-      const auto is_bad = [&](uint32_t copy) {
-        return result.is_unreadable(copy) ||
-               has_damaged_batch_header(get_blocks(buffer, copy, 1), superblock.nonce);
-      };
-      if (is_bad(index) && is_bad(index + 1)) {
-        const SegmentIndex segment = first + index / header_copy_count;
-        for (LogSegments& group : groups) {
-          group.unreadable_segments.push_back(segment);
-          group.read_status = file.get_unreadable_block_count() > 0
-                                  ? file.make_read_error()
-                                  : make_error(ErrorCode::inconclusive,
-                                               "both headers of segment {} are damaged", segment);
-        }
-      }
-    }
-    for (uint32_t index = 0; index < block_count; ++index) {
-      const auto header = decode_batch_header(get_blocks(buffer, index, 1), superblock.nonce);
-      if (header && header->group < layout.group_count) {
-        groups[header->group].by_sequence[header->sequence] = first + index / header_copy_count;
-      }
-    }
-  }
-  co_return groups;
-}
 
 Task<Result<uint64_t>> replay_log(GroupContext& context, GroupContents& contents, LogCursor cursor,
                                   LogSegments log_segments, StoreRecoveryOptions options) {
