@@ -35,7 +35,9 @@ A replaced target opened its store at each start, which rewrote the last batch, 
 | Wait for a view from a majority | Rejected. Only the leader hears a target that `force` readmits, and a minority of the monitors needs the targets' reports |
 | Open the store once any monitor has acknowledged a heartbeat | Chosen. It also covers a target that is refused for its release, its address or a second process. The log replay no longer overlaps a time in which every monitor is down |
 
-`force` now waits for the readmitted target's reports, for up to 10 s. The target keeps opening its store, so a repeated command succeeds.
+A test of a torn log then showed an older bug: such a target could never be forced. Its recovery waited for the floors in a view from a majority, which refuses it.
+A target that has lost power under load often has such a log, and it is forced only when it is the last copy. `force` now tells it directly to open its store, without known positions,
+once its successor is down. That request waits for the recovery, however long it takes.
 
 ## Limits
 

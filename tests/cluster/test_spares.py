@@ -2,13 +2,16 @@
 
 import hashlib
 import shutil
+
+import nbd
+import pytest
 import time
 
-from clients import run_qemu_io
+from clients import open_disk, run_qemu_io
 from harness import MIB, wait_until
-from store_files import get_store_path, wait_for_reason
+from store_files import get_store_path, wait_for_reason, write_bytes_at
 from test_alert_inputs import fetch_cluster_values
-from test_damaged_log_end import expect_data
+from test_damaged_log_end import BLOCK_SIZE, expect_data, tear_log
 from test_misread_blocks import stop_target_with_the_last_good_copy
 from verifying_load import run_load
 
@@ -199,3 +202,36 @@ def test_unsuitable_spares_are_named_and_not_used(unstarted_cluster):
     start_new_spare(cluster)
     wait_for_targets(cluster, ["target-0", "spare-3"])
     assert used_path.read_bytes() == used_content
+
+
+@pytest.mark.parametrize("damage", ["torn", "damaged"])
+def test_replaced_target_with_a_damaged_log_end_can_be_forced(unstarted_cluster, damage):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=SETTINGS)
+    cluster.reopen_cluster("--spares", 1)
+    disk = cluster.create_disk()
+    survivor, replaced = cluster.targets
+    blocks = [bytes([101 + index]) * BLOCK_SIZE for index in range(10)]
+    with open_disk(cluster.hosts[0], disk) as handle:
+        for index, block in enumerate(blocks):
+            handle.pwrite(block, index * BLOCK_SIZE, nbd.CMD_FLAG_FUA)
+        cluster.cut_power([replaced])
+    path = get_store_path(replaced)
+    offsets = [path.read_bytes().index(block) for block in blocks]
+    if damage == "torn":
+        tear_log(path, offsets[-1])
+    else:
+        # The parity of each batch is in the next one, so two adjacent headers are beyond repair.
+        write_bytes_at(path, offsets[5], b"\x5a" * (offsets[8] - offsets[5]))
+    wait_for_targets(cluster, ["target-0", "spare-0"])
+    cluster.cut_power([survivor, cluster.spares[0]])
+    cluster.wait_for_state(cluster.spares[0], "down")
+    replaced.start_process()
+    force_command = ["force", replaced.name, "--accept-data-loss"]
+    if damage == "damaged":
+        assert "a repeated command drops" in cluster.run_failing_cli(*force_command)
+    cluster.run_cli(*force_command)
+    cluster.wait_for_state(cluster.hosts[0], "active")
+    kept_count = 9 if damage == "torn" else 5
+    reads = [f"read -P {101 + index} {index * BLOCK_SIZE} 4k" for index in range(kept_count)]
+    run_qemu_io(cluster.hosts[0], disk, *reads)

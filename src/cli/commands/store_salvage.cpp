@@ -16,6 +16,16 @@ bool is_waiting_for_store(const ClusterStatus& status, const std::string& name) 
   return status.has_quorum && target != status.targets.end() && target->store.is_unusable();
 }
 
+// The monitors refuse such a target, so it does not open its store by itself.
+bool has_failed_successor(const ClusterStatus& status, const std::string& name) {
+  for (size_t index = 0; status.has_quorum && index < status.view.targets.size(); ++index) {
+    if (std::ranges::count(status.view.targets[index].replaced_names, name) != 0) {
+      return status.targets.at(index).state == TargetState::down;
+    }
+  }
+  return false;
+}
+
 // The operator could not compare the logs while the store was closed.
 Status check_no_log_is_newer(const ClusterStatus& status, const std::string& name) {
   const auto target = std::ranges::find(status.targets, name, &TargetStatus::name);
@@ -42,13 +52,17 @@ Status check_no_log_is_newer(const ClusterStatus& status, const std::string& nam
 
 Task<Result<bool>> salvage_store_if_needed(AdminContext context, const NodeConfig& target) {
   Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
-  if (!status || !is_waiting_for_store(*status, target.name)) {
+  const bool is_replaced = status && has_failed_successor(*status, target.name);
+  if (!is_replaced && !(status && is_waiting_for_store(*status, target.name))) {
     co_return false;
   }
   const auto response =
       co_await call_target(context.loop, target.address, SalvageStoreRequest{}, salvage_timeout);
   if (!response) {
     co_return forward_error(add_error_context(target.name + " has no store to force", response));
+  }
+  if (is_replaced) {
+    co_return false;
   }
   fmt::print("{} has opened the recoverable part of its store\n", target.name);
   std::string leader_name = status->monitor_name;

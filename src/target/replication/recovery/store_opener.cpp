@@ -48,12 +48,12 @@ StoreOpener::StoreOpener(const NodeContext& context, TargetMember& member)
   member_.subscribe_without_store(context_.loop, [this](ViewPointer view) {
     if (!std::exchange(view_, std::move(view))) {
       request_attempt();
-      has_view_.notify_all();
+      membership_changed_.notify_all();
     }
   });
   member_.wait_for_acceptance(context_.loop, [this] {
     is_accepted_ = true;
-    accepted_.notify_all();
+    membership_changed_.notify_all();
   });
 }
 
@@ -67,7 +67,9 @@ Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
     const TimePoint start_time = context_.loop.get_time();
     is_attempt_requested_ = false;
     link_.retire_last_link();
-    const bool accepts_data_loss = !salvage_requests_.empty();
+    // The operator has not seen the result of the first attempt, so that one drops nothing.
+    const bool is_first_attempt = !first_failure_time_;
+    const bool accepts_data_loss = !salvage_requests_.empty() && !is_first_attempt;
     OpenResult store = co_await open_existing_store(accepts_data_loss);
     bool is_final = store || is_fatal(store.error().code);
     if (!is_final) {
@@ -93,7 +95,7 @@ Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
         }
       }
     }
-    if (accepts_data_loss || is_final) {
+    if (accepts_data_loss || is_final || is_first_attempt) {
       for (Callback<Status>& done : std::exchange(salvage_requests_, {})) {
         done(store ? Status() : forward_error(store));
       }
@@ -113,11 +115,17 @@ Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
 
 Task<Status> StoreOpener::salvage_store() {
   request_attempt();
+  is_forced_ = true;
+  membership_changed_.notify_all();
   const std::string problem = problem_;
   const Status status = co_await await_callback<Status>(
       [this](auto done) { salvage_requests_.emplace_back(std::move(done)); });
-  co_return status.map(
-      [&] { context_.events.record_event("store_salvaged", context_.node.name, problem); });
+  if (status && !problem.empty()) {
+    context_.events.record_event("store_salvaged", context_.node.name, problem);
+  }
+  co_return problem.empty()
+      ? add_error_context("a repeated command drops what it cannot recover", status)
+      : status;
 }
 
 // The configuration's data_shard_count counts only at the format of the cluster.
@@ -142,8 +150,8 @@ Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data
     co_return forward_error(status);
   }
   // An open store is written to, and that of a refused target must stay as it is.
-  if (!is_accepted_) {
-    co_await accepted_.wait();
+  while (!is_accepted_ && !is_forced_) {
+    co_await membership_changed_.wait();
   }
   if (fault_ == Fault::blank) {
     report_fault(Fault::unavailable, "it is being opened", "wait until its log is replayed");
@@ -174,9 +182,14 @@ Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data
 // disk since. A committed record has been durable on every target that is in sync (I12), and the
 // floor covers every commit of a target that is the only one (I22).
 Task<KnownPositions> StoreOpener::find_durable_positions() {
-  if (!view_) {
+  if (!view_ && !is_forced_) {
     log_info("the end of the log is torn or damaged; waiting for the monitors' view");
-    co_await has_view_.wait();
+  }
+  while (!view_ && !is_forced_) {
+    co_await membership_changed_.wait();
+  }
+  if (!view_) {
+    co_return KnownPositions{};  // The monitors send a replaced target no view.
   }
   const bool has_retried =
       first_failure_time_ && context_.loop.get_time() - *first_failure_time_ >= min_retry_time;

@@ -18,8 +18,9 @@ class StoreOpener {
 
   // Fails if the path holds other data or is in use, or if a replacement cannot be formatted.
   Task<Result<std::unique_ptr<Store>>> wait_for_store();
-  // Makes wait_for_store(), which has not returned, accept the loss of what it cannot recover.
-  // Returns the result of that attempt.
+  // Makes wait_for_store(), which has not returned, continue without the monitors and, if an
+  // attempt has failed, accept the loss of what it cannot recover. Returns the result of that
+  // attempt.
   Task<Status> salvage_store();
 
   // These require that wait_for_store() has succeeded.
@@ -56,10 +57,10 @@ class StoreOpener {
   TargetMember& member_;
   StoreLink link_;
   bool lacks_space_beside_deleted_stores_ = false;
-  ViewPointer view_;  // Null until the monitors answer.
-  Condition has_view_;
-  bool is_accepted_ = false;  // By any monitor.
-  Condition accepted_;
+  ViewPointer view_;              // Null until the monitors answer.
+  bool is_accepted_ = false;      // By any monitor.
+  bool is_forced_ = false;        // salvage_store() has been called.
+  Condition membership_changed_;  // One of the three members above has changed.
   StoreParameters parameters_;
   std::vector<EventLoop*> group_loops_;
 
