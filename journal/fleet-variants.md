@@ -45,3 +45,20 @@ The price is paid in a lasting overload. With 400 and 70 us, or 122% of the thre
 
 My first parameters showed no difference, because the limit ended by itself. Real processes show the symptom, with `scheduler.rate_limited` rising only
 during the backlog, but two alternating pairs of runs decided nothing: 7,785 and 1,300 ms before and 27 and 2,919 after, in the order of their steal time.
+
+## The cost of a record
+
+From here on, the two versions ran at the same time on the same four cores, so that both saw the same noise. That resolves about 1% of CPU time. Each pair of figures is one run.
+
+In `fleet-database` the allocator had 9% of the targets' time, and other work for each record about 6%. The primary now puts the writes of one iteration into one record, up to 16 blocks.
+It waits for nothing, and the formats are unchanged, because a record could always name several requests.
+
+| Targets' us for each operation | A record for each write | Shared records |
+|---|---|---|
+| `fleet-database --scale 8` | 38.7, 36.3 | 36.8, 35.1 |
+| The same at `--scale 16 --rate 600000` | 22.7, 22.3, 23.1 | 21.2, 21.4, 21.7 |
+| Its saved write, p50 in ms | 10.6, 10.2, 7.7 | 9.2, 7.7, 6.7 |
+| `fleet --scale 8` | 28.7, 27.7, 29.0, 29.6 | 28.7, 28.2, 29.4, 29.7 |
+| `flushed-writes --scale 8` | 20.8, 21.7, 19.9 | 20.7, 21.5, 19.9 |
+
+I expected 10%, and got 3 to 7. The rest is the cost of a block, about 9 us on each target, which is spread over a dozen copies and misses of the processor's cache. None has over 7%.

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration commit_queue_delay = 20ms;
 // A disk that carries its load in shorter commits than this is not overloaded.
 constexpr Duration commit_start_delay = 40ms;
+// The fixed cost of a record is small beside that of this many blocks.
+constexpr size_t max_batch_block_count = 16;
 
 }  // namespace
 
@@ -25,7 +27,8 @@ CachedIo::CachedIo(EventLoop& loop, PrimaryLog& log, const LockMaster& locks, Sp
       locks_(locks),
       space_(space),
       sender_(sender),
-      rate_(commit_start_delay, commit_queue_delay) {}
+      rate_(commit_start_delay, commit_queue_delay),
+      batch_timer_(loop.create_timer([this] { append_batch(); })) {}
 
 Status CachedIo::handle_read(HostId host, const ReadRequest& request) {
   if (!locks_.holds_lock(host, request.blocks, LockMode::shared)) {
@@ -90,6 +93,49 @@ Status CachedIo::handle_zero(HostIdentity host, const ZeroRequest& request) {
   return append_record(host, request.sequence, ZeroBlocks{request.blocks}, {});
 }
 
+Status CachedIo::add_to_batch(const RequestId& id, const WriteBlocks& write, ByteView data) {
+  std::vector<BlockIndex>& blocks = open_batch_.write.blocks;
+  if (blocks.size() + write.blocks.size() > max_batch_block_count ||
+      std::ranges::find_first_of(blocks, write.blocks) != blocks.end()) {
+    append_batch();
+  }
+  blocks.reserve(max_batch_block_count);
+  blocks.insert(blocks.end(), write.blocks.begin(), write.blocks.end());
+  if (!log_.has_space_for(open_batch_.write)) {
+    // I18: the quota covers all credit, so the host has exceeded what it was granted.
+    increment_counter<"shard.write_exceeds_quota">();
+    blocks.resize(blocks.size() - write.blocks.size());
+    return make_error(ErrorCode::protocol_violation,
+                      "write {} of host {} exceeds the quota of {} blocks", id.sequence, id.host,
+                      log_.get_quota());
+  }
+  if (!open_batch_.requests.empty()) {
+    increment_counter<"shard.write_shares_record">();
+  }
+  open_batch_.requests.push_back({id});
+  open_batch_.data.insert(open_batch_.data.end(), data.begin(), data.end());
+  batch_timer_->start_unless_pending(0ns);
+  return {};
+}
+
+void CachedIo::append_batch() {
+  if (is_paused_ || open_batch_.requests.empty()) {
+    return;
+  }
+  Batch batch = std::exchange(open_batch_, {});
+  const auto write_count = std::ssize(batch.requests);
+  const Lsn lsn =
+      log_.append(std::move(batch.requests), std::move(batch.write), std::move(batch.data));
+  for (auto write = pending_writes_.end() - write_count; write != pending_writes_.end(); ++write) {
+    write->lsn = lsn;
+  }
+}
+
+void CachedIo::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  append_batch();
+}
+
 bool CachedIo::has_pending_read(HostId host) const {
   const auto found = pending_read_counts_.find(host);
   return found != pending_read_counts_.end() && found->second > 0;
@@ -135,29 +181,31 @@ Status CachedIo::append_record(HostIdentity host, uint64_t sequence, RecordBody 
   const RequestId id{host.host, host.epoch, cached_write_slot, sequence};
   // I13: the duplicate check comes before the lock check.
   const bool is_duplicate = log_.get_state().find_duplicate(id) != nullptr;
+  const auto* write = std::get_if<WriteBlocks>(&body);
+  const bool is_batched = !is_duplicate && write != nullptr && space_ != nullptr;
+  if (!is_batched) {
+    append_batch();
+  }
   if (is_duplicate) {
     increment_counter<"shard.duplicate_write">();
-  } else if (const auto* write = std::get_if<WriteBlocks>(&body);
-             write != nullptr && space_ != nullptr && !log_.has_space_for(*write)) {
-    // I18: the quota covers all credit, so the host has exceeded what it was granted.
-    increment_counter<"shard.write_exceeds_quota">();
-    return make_error(ErrorCode::protocol_violation,
-                      "write {} of host {} exceeds the quota of {} blocks", sequence, host.host,
-                      log_.get_quota());
   } else if (!is_covered_by_locks(host.host, body)) {
     return make_error(ErrorCode::protocol_violation,
                       "write {} of host {} is not covered by an exclusive lock", sequence,
                       host.host);
-  } else if (write != nullptr && space_ == nullptr) {
+  } else if (is_batched) {
+    if (Status status = add_to_batch(id, *write, data); !status) {
+      return status;
+    }
+  } else if (write != nullptr) {
     append_with_mirrors(log_, {{id}}, write->blocks, data);
   } else {
-    log_.append({{id}}, std::move(body), Bytes(data.begin(), data.end()));
+    log_.append({{id}}, std::move(body), {});
   }
   const uint64_t block_count = data.size() / block_size;
   if (space_ != nullptr) {
     space_->spend_credit(host.host, block_count);
   }
-  pending_writes_.push_back({log_.get_state().position.lsn, host.host, session_numbers_[host.host],
+  pending_writes_.push_back({is_batched ? UINT64_MAX : log_.get_state().position.lsn, host.host, session_numbers_[host.host],
                              sequence, block_count, loop_.get_time(), is_duplicate});
   if (is_duplicate) {
     on_commit();

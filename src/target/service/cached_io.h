@@ -19,6 +19,9 @@ class CachedIo {
   Status handle_read(HostId host, const ReadRequest& request);
   Status handle_write(HostIdentity host, WriteRequest& request);
   Status handle_zero(HostIdentity host, const ZeroRequest& request);
+  // The small writes of one loop iteration share a record. This appends it now, unless paused.
+  void append_batch();
+  void set_paused(bool is_paused);
 
   // On an operator's order: each of `blocks` counts as lost, until it is written or becomes
   // readable, or until end_abandonment().
@@ -35,7 +38,7 @@ class CachedIo {
 
  private:
   struct PendingWrite {
-    Lsn lsn = 0;
+    Lsn lsn = 0;  // UINT64_MAX while the write is in the open batch.
     HostId host{};
     uint64_t session_number = 0;
     uint64_t sequence = 0;
@@ -44,6 +47,13 @@ class CachedIo {
     bool is_duplicate = false;
   };
 
+  struct Batch {
+    std::vector<AppliedRequest> requests;
+    WriteBlocks write;
+    Bytes data;
+  };
+
+  Status add_to_batch(const RequestId& id, const WriteBlocks& write, ByteView data);
   bool is_block_lost(BlockIndex block, const Error& read_error) const;
   Status append_record(HostIdentity host, uint64_t sequence, RecordBody body, ByteView data);
   bool is_covered_by_locks(HostId host, const RecordBody& body) const;
@@ -58,6 +68,9 @@ class CachedIo {
   boost::unordered_flat_map<HostId, uint64_t> pending_read_counts_;  // Of all sessions.
   std::deque<PendingWrite> pending_writes_;
   std::set<BlockIndex> abandoned_blocks_;
+  Batch open_batch_;
+  bool is_paused_ = false;
+  std::unique_ptr<Timer> batch_timer_;
 };
 
 }  // namespace fencevol

@@ -44,7 +44,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
         cached_io_(context.loop, log, locks_, is_data_shard() ? &space_ : nullptr, sessions_),
         direct_(context.loop, log, locks_, space_, sessions_),
         fencer_(
-            context, shard, log, [this] { direct_.append_batch(); },
+            context, shard, log, [this] { append_batches(); },
             [this] { report_timer_->start(0ns); },
             [this](HostId host, BlockIndex block) { return may_hold_exclusive_lock(host, block); }),
         blockers_(context.node.settings.fence_timeout, context.node.settings.stall_timeout),
@@ -126,6 +126,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
   void set_paused(bool is_paused) override {
     is_paused_ = is_paused;
+    cached_io_.set_paused(is_paused);
     direct_.set_paused(is_paused);
     fencer_.set_paused(is_paused);
     update_suspension();
@@ -146,6 +147,11 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
  private:
   bool is_data_shard() const { return shard_ != metadata_shard; }
+
+  void append_batches() {
+    cached_io_.append_batch();
+    direct_.append_batch();
+  }
 
   bool may_hold_exclusive_lock(HostId host, BlockIndex block) const {
     const BlockSet blocks = BlockSet::make_single(block);
@@ -254,6 +260,7 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
                         "a host addressed shard {} of cluster {} at shard {} of cluster {}",
                         hello.shard, hello.cluster, shard_, view_->cluster_id);
     }
+    append_batches();  // The Welcome and the duplicate check must reflect the last session.
     return verifier_.check_position(*view_, host, hello.committed_position);
   }
 
@@ -272,7 +279,6 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   void on_session_start(HostIdentity host) override {
     stalls_.start_session(host.host, context_.loop.get_time());
     host_epochs_[host.host] = host.epoch;
-    direct_.append_batch();  // The duplicate check must see what the last session has executed.
     locks_.start_reclaim(host.host);
   }
 
