@@ -62,3 +62,21 @@ It waits for nothing, and the formats are unchanged, because a record could alwa
 | `flushed-writes --scale 8` | 20.8, 21.7, 19.9 | 20.7, 21.5, 19.9 |
 
 I expected 10%, and got 3 to 7. The rest is the cost of a block, about 9 us on each target, which is spread over a dozen copies and misses of the processor's cache. None has over 7%.
+
+`glibc.malloc.tcache_count=2048` gained the same 4 to 5% in `fleet-database` before this change. After it, a count of 512 gained about 1%, and nothing in `fleet`, so it is not set.
+
+## Large writes
+
+In `fleet-mixed-sizes` a flush carried up to five writes of up to 1 MiB, which had waited in the cache meanwhile. A write of 64 KiB or more now starts its write-back at once, through the
+scheduler, so rewrites still coalesce under overload. Waiting could save no message at that size. A `dirty_timeout` above the default turns this off, since it asks for the opposite.
+
+| `--scale 16`, 15 s, private disks | Before | After |
+|---|---|---|
+| Saved write, mean in ms | 3.33, 4.72, 4.20 | 2.70, 3.97, 3.12 |
+| p90 | 7.6, 10.7, 9.4 | 6.2, 9.1, 7.0 |
+| p99, of 750 samples | 17.2, 21.6, 18.6 | 13.6, 22.4, 15.9 |
+| The write alone, mean | 0.89, 1.53, 1.27 | 1.09, 1.71, 1.40 |
+| Targets' us for each operation | 385, 395, 392 | 406, 421, 398 |
+| `sequential-writes`, MB/s | 189, 274 | 190, 266 |
+
+The targets get 2 to 7% more work, for the rewrites that the cache no longer absorbs. A p99 of 3 ms is out of reach here: 1 MiB takes the host's thread 1.4 ms, and each target as long again.

@@ -149,6 +149,7 @@ void ShardClient::copy_to_cache(const WriteOperation& write) {
     }
   });
   cancel_reservation(unused_count);
+  pipeline_.record_write(*write.group, write.blocks.mask.count_blocks());
 }
 
 void ShardClient::write_direct(WriteOperation write) {

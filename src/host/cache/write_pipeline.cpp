@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/config.h"
 #include "base/counters.h"
 
 namespace fencevol {
@@ -16,6 +17,8 @@ constexpr Duration transit_start_delay = 10ms;
 // The transit includes the wait for an iteration of the primary's thread, of which a commit takes
 // several. Shorter iterations would lower that thread's throughput (journal/fleet-variants.md).
 constexpr Duration max_iteration_delay = 5ms;
+// Waiting would save no message, and only delay the next flush (journal/fleet-variants.md).
+constexpr uint32_t large_write_block_count = 16;
 
 using BlockBatch = boost::container::static_vector<CachedBlock*, blocks_per_extent>;
 
@@ -57,7 +60,8 @@ WritePipeline::WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& send
       credit_(credit),
       options_(options),
       sent_(loop, shard, sender, cache, crash_log),
-      scheduler_(loop) {}
+      scheduler_(loop),
+      serve_timer_(loop.create_timer([this] { scheduler_.serve_flows(); })) {}
 
 // A group that has nothing in flight does not wait for the commits of a busy one.
 bool WritePipeline::is_window_open(const GroupWrites& group) const {
@@ -71,10 +75,8 @@ bool WritePipeline::is_recall_window_open() const {
 }
 
 bool WritePipeline::is_due(const CachedBlock& block) const {
-  const auto& flushes = block.group->flushes_;
-  return (!flushes.empty() && block.dirty_serial <= flushes.back().dirty_serial) ||
-         block.dirty_serial <= expired_serial_ || block.dirty_time <= expired_time_ ||
-         budget_.is_under_pressure();
+  return block.dirty_serial <= std::max(block.group->due_serial_, expired_serial_) ||
+         block.dirty_time <= expired_time_ || budget_.is_under_pressure();
 }
 
 uint64_t WritePipeline::send_due_blocks(GroupWrites& group, uint64_t max_block_count) {
@@ -110,6 +112,17 @@ bool WritePipeline::mark_dirty(CachedBlock& block, GroupWrites& group) {
   return true;
 }
 
+// A dirty_timeout above the default asks for rewrites to be absorbed.
+void WritePipeline::record_write(GroupWrites& group, uint32_t block_count) {
+  if (block_count >= large_write_block_count &&
+      options_.dirty_timeout <= HostSettings{}.dirty_timeout) {
+    increment_counter<"volume.large_write_back">();
+    group.due_serial_ = dirty_serial_;
+    scheduler_.activate_flow(group);
+    serve_timer_->start_unless_pending(0ns);  // After the write's reply.
+  }
+}
+
 void WritePipeline::zero_blocks(const BlockSet& blocks, Callback<> done) {
   const uint64_t sequence = sent_.get_sent_sequence() + 1;
   (cache_.get_contents(shard_, blocks.extent).cached & blocks.mask)
@@ -136,6 +149,7 @@ void WritePipeline::flush(GroupWrites& group, Callback<> done) {
     add_commit_waiter(group.last_sequence_, &group, std::move(done));
     return;
   }
+  group.due_serial_ = dirty_serial_;
   group.flushes_.push_back({dirty_serial_, std::move(done)});
   scheduler_.activate_flow(group);
   scheduler_.serve_flows();

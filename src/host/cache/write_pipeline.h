@@ -51,6 +51,7 @@ class GroupWrites final : FairScheduler::Flow {
   CachedBlockList<&CachedBlock::group_hook> dirty_blocks_;  // Ascending dirty_serial.
   uint64_t dirty_count_ = 0;
   uint64_t last_sequence_ = 0;  // Of the last write that carried or superseded one of its blocks.
+  uint64_t due_serial_ = 0;     // Its blocks up to this dirty_serial are due.
   std::vector<Flush> flushes_;
   CachedBlock::Hook dirty_hook_;
 };
@@ -70,6 +71,8 @@ class WritePipeline {
   // Returns true if the block was clean: it then uses one block of the budget, and of the credit,
   // that the caller has reserved.
   [[nodiscard]] bool mark_dirty(CachedBlock& block, GroupWrites& group);
+  // `group` has just written `block_count` blocks. A large write starts its write-back.
+  void record_write(GroupWrites& group, uint32_t block_count);
   // Supersedes the cached versions of `blocks`. `done` runs at commit.
   void zero_blocks(const BlockSet& blocks, Callback<> done);
 
@@ -130,6 +133,7 @@ class WritePipeline {
   WritebackOptions options_;
   SentWrites sent_;
   FairScheduler scheduler_;
+  std::unique_ptr<Timer> serve_timer_;
   std::optional<BacklogController> transit_rate_;  // Of the current session with a data shard.
   uint64_t dirty_serial_ = 0;
   // Blocks up to this dirty_serial, or up to this dirty_time, are due.

@@ -205,8 +205,9 @@ Status CachedIo::append_record(HostIdentity host, uint64_t sequence, RecordBody 
   if (space_ != nullptr) {
     space_->spend_credit(host.host, block_count);
   }
-  pending_writes_.push_back({is_batched ? UINT64_MAX : log_.get_state().position.lsn, host.host, session_numbers_[host.host],
-                             sequence, block_count, loop_.get_time(), is_duplicate});
+  pending_writes_.push_back({is_batched ? UINT64_MAX : log_.get_state().position.lsn, host.host,
+                             session_numbers_[host.host], sequence, block_count, loop_.get_time(),
+                             is_duplicate});
   if (is_duplicate) {
     on_commit();
   }

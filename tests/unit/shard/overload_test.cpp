@@ -71,7 +71,7 @@ class RecallBacklog : public Overload {
   static constexpr ExtentIndex extent_count = 8;
 
   void SetUp() override {
-    start_cluster({.writeback_window = extent_size / 4});
+    start_cluster({.dirty_timeout = 5s, .writeback_window = extent_size / 4});
     write_extents(extent_count);
     get_data_log().hold_commits(true);
   }
