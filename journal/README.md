@@ -16,6 +16,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [overrides](overrides.md): What `force` may discard: extent stamps, staged metadata, and whom to fence
 - [pairs](pairs.md): Monitors and commands for several pairs, holds across pairs, and wire versions
 - [rolling-upgrades](rolling-upgrades.md): Who decides that every node is new enough, and a cheap second build
+- [loaded-upgrades](loaded-upgrades.md): Upgrades from every release, with crashes throughout the conversion
 - [key-rotation](key-rotation.md): Two keys in one file, and how a handshake names one
 - [disk-move](disk-move.md): Moving a running disk between pairs: the commit point, the clients, fences and `force`
 - [adding-monitors](adding-monitors.md): Three monitors to five, without a stage of non-voters
@@ -36,6 +37,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [shared-log](shared-log.md): One log write for all threads of a target
 - [target-cache](target-cache.md): A block cache on the targets
 - [store-faults](store-faults.md): Foreign devices, lost stores and bad blocks
+- [log-end-decision](log-end-decision.md): Facts about the end of a log, and an exhaustively tested decision
 - [store-zeros](store-zeros.md): No stored sector is zero, and a secret checksum key
 - [store-last-copy](store-last-copy.md): When a store may be formatted or closed
 - [space-limits](space-limits.md): Keeping every shard within one store

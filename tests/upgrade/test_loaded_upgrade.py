@@ -198,6 +198,7 @@ class Upgrade:
         self.shim = FaultShim(cluster.scratch_directory / "faults", [n.name for n in cluster.nodes])
         for node in cluster.nodes:
             self.shim.reset_undo_file(node.name)
+        disks = PRIVATE_DISK_SIZES if has_early_clients else {}
         groups = [cluster.nodes] * 4 + [cluster.targets, cluster.monitors, cluster.hosts]
         groups += [cluster.targets[:1], cluster.targets[1:]]
         for index in range(CRASH_COUNT):
@@ -208,7 +209,7 @@ class Upgrade:
             is_power_loss = self.generator.random() < 0.5
             self.start_slowed_nodes()
             time.sleep(lifetime / 2)
-            with self.run_writers(PRIVATE_DISK_SIZES if has_early_clients else {}, is_faulty=True):
+            with self.run_writers(disks, is_faulty=True):
                 time.sleep(lifetime / 2)
                 converting_count = self.count_converting_targets(nodes) if lifetime > 1 else 0
                 self.crash_nodes(nodes, is_power_loss)
@@ -219,8 +220,13 @@ class Upgrade:
                 f"store formats {list(map(read_store_format, cluster.targets))};",
                 f"{converting_count} of them have converted checksums",
             )
+        # The lifetimes above may all have ended before a client could save a write.
         self.start_slowed_nodes()
-        self.crash_nodes(cluster.nodes, is_power_loss=False)
+        if has_early_clients:
+            self.run_cli("wait")
+        with self.run_writers(disks, is_faulty=True) as wait_for_batches:
+            wait_for_batches(3)
+            self.crash_nodes(cluster.nodes, is_power_loss=True)
 
     def finish_upgrade(self, release):
         self.run_cluster_command("up")
@@ -256,9 +262,10 @@ def test_every_block_survives_crashes_during_the_upgrade(unstarted_cluster, rele
     # The changelog starts the clients only after the conversion.
     upgrade.crash_during_conversion(has_early_clients=seed % 2 == 1)
     upgrade.finish_upgrade(release)
-    # A target that converts checksums after the last crash was interrupted by it.
-    assert upgrade.count_converting_targets(cluster.targets) > 0
-    assert upgrade.converting_process_count > 0
+    # A crash has interrupted a conversion if two processes of one target have converted checksums.
+    last_count = upgrade.count_converting_targets(cluster.targets)
+    print(f"{last_count} targets have converted checksums after the last crash")
+    assert upgrade.converting_process_count + last_count > len(cluster.targets)
     upgrade.run_cli("scrub")
     # A repair from the peer would hide a wrong checksum from the reads.
     for target in json.loads(upgrade.run_cli("statistics")):
