@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <optional>
 
 #include "base/posix.h"
@@ -170,6 +171,10 @@ void print_to_standard_error(std::string_view text) {
 }
 
 void prepare_standard_streams() {
+  // Unlike SIG_IGN, a handler is not inherited by the programs that a command runs.
+  if (std::signal(SIGPIPE, [](int) {}) == SIG_IGN) {
+    std::signal(SIGPIPE, SIG_IGN);
+  }
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (::fcntl(descriptor, F_GETFD) < 0) {
       ::open("/dev/null", O_RDONLY);  // Takes the lowest free number, and refuses writes.

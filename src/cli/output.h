@@ -45,7 +45,8 @@ void print_note(const std::string& message);
 void print_to_standard_error(std::string_view text);
 
 // Call it first. No file takes the number of a closed standard descriptor, and a write to `stdout`
-// never fails: fmt::print would throw, which a coroutine cannot pass on.
+// never fails: fmt::print would throw, which a coroutine cannot pass on. SIGPIPE has no effect, so
+// that a closed pipe does not end a command between two of its steps.
 void prepare_standard_streams();
 // Fails if any write to `stdout` has failed.
 Status flush_output();

@@ -39,7 +39,6 @@ void handle_termination_signal(int signal_number) {
 }
 
 void catch_termination_signals() {
-  std::signal(SIGPIPE, SIG_IGN);  // The reader of the progress may exit.
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
     struct sigaction action {};
     if (::sigaction(signal_number, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {

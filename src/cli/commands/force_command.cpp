@@ -44,7 +44,6 @@ void print_forced_shard(std::string_view target_name, ShardId shard) {
 
 // I23: a request that is already sent would outlive the process.
 OverrideCallbacks defer_termination_signals() {
-  std::signal(SIGPIPE, SIG_IGN);  // The same signal may end the reader of the notes.
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
     if (std::signal(signal_number, handle_termination_signal) == SIG_IGN) {
       std::signal(signal_number, SIG_IGN);

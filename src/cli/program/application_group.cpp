@@ -40,8 +40,10 @@ class ApplicationGroup final : public CommandGroup {
 
     CLI::App& bit = *line_.get_root().add_subcommand("bit", "Atomically change one bit of a disk");
     for (const bool value : {true, false}) {
-      add_application_command(bit, value ? "set" : "clear", "Print the bit's old value",
-                              [this, value] { return assign_bit(disk_, position_, value); })
+      CLI::App& command =
+          add_application_command(bit, value ? "set" : "clear", "Print the bit's old value",
+                                  [this, value] { return assign_bit(disk_, position_, value); });
+      line_.require_output(command)
           .add_option("INDEX", position_, "Bit INDEX % 8 of byte INDEX / 8; 0 is the lowest")
           ->required()
           ->transform(size_transformer);

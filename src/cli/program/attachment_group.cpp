@@ -33,7 +33,7 @@ class AttachmentGroup final : public CommandGroup {
                                  [this](const AttachmentClient& host) {
                                    return print_attachments(host, client_, line_.get_format());
                                  });
-    add_token_argument(list);
+    add_token_argument(line.require_output(list));
   }
 
  private:
@@ -41,6 +41,7 @@ class AttachmentGroup final : public CommandGroup {
     CLI::App& attach =
         add_command("attach", "Print a token for one client, whose export names are /TOKEN/DISK",
                     [this](const AttachmentClient& host) { return attach_disks(host, options_); });
+    line_.require_output(attach);
     attach.add_option("DISK", options_.disk_names);
     const auto add_text_option = [&](const char* name, std::optional<std::string>& value,
                                      const char* type, const char* description) {

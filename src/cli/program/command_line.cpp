@@ -74,8 +74,14 @@ int CommandLine::run_command(int argument_count, char** arguments) {
     print_json_outcome(status, is_output_reserved);
   }
   if (const Status output_status = flush_output(); status && !output_status) {
-    print_note(output_status.error().message);
-    return EXIT_FAILURE;
+    if (commands_with_required_output_.contains(command)) {
+      // The reader has closed its pipe on purpose, as in `disk list | head`.
+      if (output_status.error().code != ErrorCode::connection_closed) {
+        print_note(output_status.error().message);
+      }
+      return EXIT_FAILURE;
+    }
+    print_note(output_status.error().message + "; the command has taken effect");
   }
   return status ? exit_status_ : EXIT_FAILURE;
 }

@@ -30,6 +30,12 @@ class CommandLine {
   void add_socket_options(CLI::App& command);
   // For a command whose standard output carries data: --json prints to the standard error.
   void reserve_output(const CLI::App& command) { commands_with_reserved_output_.insert(&command); }
+  // For a command whose output is its result: it fails if that cannot be written. The exit status
+  // of any other command tells only whether its change has succeeded.
+  CLI::App& require_output(CLI::App& command) {
+    commands_with_required_output_.insert(&command);
+    return command;
+  }
   void add_set_option(CLI::App& command);
   void add_pair_option(CLI::App& command);
   void add_policy_flags(CLI::App& command);
@@ -65,6 +71,7 @@ class CommandLine {
   std::optional<PairIndex> pair_;
   bool is_shared_ = false;
   std::set<const CLI::App*> commands_with_reserved_output_;
+  std::set<const CLI::App*> commands_with_required_output_;
   int exit_status_ = EXIT_SUCCESS;
 };
 

@@ -45,6 +45,7 @@ class DiskGroup final : public CommandGroup {
           return (shows_usage_ ? print_disk_usage : print_disks)(context, line_.get_format(),
                                                                  line_.get_timeout());
         });
+    line_.require_output(list);
     list.add_flag("--usage", shows_usage_,
                   "Add the stored bytes, policy and hosts, which reads each map");
 
@@ -69,6 +70,7 @@ class DiskGroup final : public CommandGroup {
         [this](AdminContext context) {
           return print_disk_description(context, name_, line_.get_format(), line_.get_timeout());
         });
+    line_.require_output(info);
     info.add_option("NAME", name_)->required();
 
     CLI::App& rename = line_.add_admin_command(

@@ -14,6 +14,9 @@ class InspectionGroup final : public CommandGroup {
   explicit InspectionGroup(CommandLine& line) : line_(line) {
     add_inspection_commands();
     add_top_command();
+    for (const char* name : {"status", "events", "locks", "statistics", "check", "scrub", "top"}) {
+      line.require_output(*line.get_root().get_subcommand(name));
+    }
   }
 
  private:

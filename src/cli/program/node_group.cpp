@@ -108,6 +108,8 @@ class NodeGroup final : public CommandGroup {
         .add_option("FILE", key_path_)
         ->required();
 
+    line_.require_output(*key.get_subcommand("generate"));
+
     CLI::App& config =
         *line_.get_root().add_subcommand("config", "Inspect or apply the configuration");
     line_.add_set_option(line_.add_command(
@@ -124,6 +126,7 @@ class NodeGroup final : public CommandGroup {
                 fmt::print("{}", format_config_document(document));
               });
         }));
+    line_.require_output(*config.get_subcommand("check"));
   }
 
   void add_operation_commands() {

@@ -24,6 +24,7 @@ class SnapshotGroup final : public CommandGroup {
                                   return print_snapshots(context, names_, !omits_usage_,
                                                          line_.get_format(), line_.get_timeout());
                                 });
+    line_.require_output(list);
     list.add_option("DISK", names_, "Default every disk");
     list.add_flag("--no-usage", omits_usage_, "Do not measure the space, which reads each map");
     line_.add_timeout_option(list, 10min);
