@@ -223,13 +223,18 @@ struct DirectReserve {};
 // current only for blocks on which the host holds one. The request's range is ignored.
 struct ReadBlockMask {};
 
+// Returns the number of committed blocks in each of extents_per_group extents, from the request's
+// extent on, as a std::vector<uint16_t>. It recalls no lock. The request's range is ignored.
+struct CountMappedBlocks {};
+
 // Writes the range, which is one whole block, unless that block is mapped.
 struct WriteIfAbsent {
   Bytes data;
 };
 
-using DirectOperation = std::variant<DirectRead, DirectWrite, AtomicOperation, ListOccupiedExtents,
-                                     DirectReserve, ReadBlockMask, WriteIfAbsent>;
+using DirectOperation =
+    std::variant<DirectRead, DirectWrite, AtomicOperation, ListOccupiedExtents, DirectReserve,
+                 ReadBlockMask, WriteIfAbsent, CountMappedBlocks>;
 
 // A slot carries one request at a time.
 struct DirectRequest {

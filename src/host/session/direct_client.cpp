@@ -94,6 +94,7 @@ std::vector<BlockSet> DirectClient::list_unanswered_writes() const {
   for (const std::optional<Pending>& pending : slots_) {
     if (pending && !std::holds_alternative<DirectRead>(pending->request.operation) &&
         !std::holds_alternative<ListOccupiedExtents>(pending->request.operation) &&
+        !std::holds_alternative<CountMappedBlocks>(pending->request.operation) &&
         !std::holds_alternative<ReadBlockMask>(pending->request.operation)) {
       writes.push_back({pending->request.extent, pending->request.range.get_blocks()});
     }

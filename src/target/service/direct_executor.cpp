@@ -46,6 +46,14 @@ Bytes list_occupied_extents(const PrimaryLog& log, ExtentIndex first_extent) {
   return bits;
 }
 
+std::vector<uint16_t> count_mapped_blocks(const PrimaryLog& log, ExtentIndex first_extent) {
+  std::vector<uint16_t> counts(extents_per_group);
+  for (uint32_t index = 0; index < extents_per_group; ++index) {
+    counts[index] = log.get_mapped_blocks(first_extent + index).count_blocks();
+  }
+  return counts;
+}
+
 }  // namespace
 
 bool is_valid_request(const DirectRequest& request) {
@@ -57,6 +65,7 @@ bool is_valid_request(const DirectRequest& request) {
                  [](const DirectRead&) { return true; },
                  [](const ListOccupiedExtents&) { return true; },
                  [](const ReadBlockMask&) { return true; },
+                 [](const CountMappedBlocks&) { return true; },
                  [&](const WriteIfAbsent& write) {
                    return range.offset % block_size == 0 && range.length == block_size &&
                           write.data.size() == block_size;
@@ -87,6 +96,10 @@ void DirectExecutor::submit_request(HostIdentity host, DirectRequest request) {
   }
   if (std::holds_alternative<ReadBlockMask>(request.operation)) {
     send_reply(address, DirectResult{0, encode(log_.get_mapped_blocks(request.extent))});
+    return;
+  }
+  if (std::holds_alternative<CountMappedBlocks>(request.operation)) {
+    send_reply(address, DirectResult{0, encode(count_mapped_blocks(log_, request.extent))});
     return;
   }
   // I13: a resend returns its first result.

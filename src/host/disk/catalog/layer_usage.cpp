@@ -140,13 +140,57 @@ Task<Status> add_allocated_bytes(MetadataStore& store, const std::vector<uint64_
   co_return {};
 }
 
-Task<Status> add_extent_bytes(MetadataStore& store, MapEntry entry, uint64_t& sum) {
-  const Result<BlockMask> blocks = co_await list_stored_blocks(store, entry);
-  co_return blocks.map(
-      [&sum](const BlockMask& mask) { sum += uint64_t{mask.count_blocks()} * block_size; });
-}
+// The number of stored blocks of each extent. One request fetches those of a whole group, at its
+// first use, so the counts omit the blocks that are committed later.
+class BlockCounts {
+ public:
+  explicit BlockCounts(MetadataStore& store) : store_(store) {}
 
-Task<Status> add_layer_bytes(MetadataStore& store, const CatalogEntry& layer,
+  Task<Status> add_stored_bytes(const MapEntries& entries, uint64_t& sum) {
+    const VolumeGeometry geometry = store_.get_geometry();
+    for (const MapEntry entry : entries) {
+      if (get_mapping(entry) == 0) {
+        continue;
+      }
+      const VolumeExtent extent = get_mapping(entry) - 1;
+      const GroupIndex index = geometry.get_group(extent);
+      Group& group = groups_[index];
+      if (!std::exchange(group.is_requested, true)) {
+        group.counts = co_await fetch_counts(geometry.get_address(geometry.get_extent(index, 0)));
+        group.has_answer.notify_all();
+      } else if (!group.counts) {
+        co_await group.has_answer.wait();
+      }
+      if (!*group.counts) {
+        co_return forward_error(*group.counts);
+      }
+      sum += uint64_t{(*group.counts)->at(geometry.get_bit(extent))} * block_size;
+    }
+    co_return {};
+  }
+
+ private:
+  using Counts = std::vector<uint16_t>;
+
+  struct Group {
+    bool is_requested = false;
+    std::optional<Result<Counts>> counts;
+    Condition has_answer;
+  };
+
+  Task<Result<Counts>> fetch_counts(ExtentAddress first_extent) {
+    const Result<Bytes> bytes = co_await await_callback<Result<Bytes>>([&](auto done) {
+      store_.get_volume().execute_direct(first_extent, {0, 1}, CountMappedBlocks{},
+                                         std::move(done));
+    });
+    co_return bytes.map([](const Bytes& counts) { return decode<Counts>(counts).value(); });
+  }
+
+  MetadataStore& store_;
+  std::map<GroupIndex, Group> groups_;
+};
+
+Task<Status> add_layer_bytes(MetadataStore& store, BlockCounts& counts, const CatalogEntry& layer,
                              const Cancellation& cancellation, uint64_t& sum) {
   for (uint64_t offset = 0; offset < layer.get_layer_size(); offset += map_block_span) {
     if (Status status = cancellation.check_caller(); !status) {
@@ -156,13 +200,7 @@ Task<Status> add_layer_bytes(MetadataStore& store, const CatalogEntry& layer,
     if (!entries) {
       co_return forward_error(entries);
     }
-    std::vector<MapEntry> mapped_entries;
-    std::ranges::copy_if(*entries, std::back_inserter(mapped_entries),
-                         [](MapEntry entry) { return get_mapping(entry) != 0; });
-    const Status status = co_await for_each_index(
-        mapped_entries.size(), snapshot_concurrency,
-        [&](uint64_t index) { return add_extent_bytes(store, mapped_entries[index], sum); });
-    if (!status) {
+    if (Status status = co_await counts.add_stored_bytes(*entries, sum); !status) {
       co_return status;
     }
   }
@@ -170,13 +208,13 @@ Task<Status> add_layer_bytes(MetadataStore& store, const CatalogEntry& layer,
 }
 
 // Fails only if the caller has left: one damaged disk must not hide the others.
-Task<Status> fill_disk_usage(MetadataStore& store, Catalog& catalog,
+Task<Status> fill_disk_usage(MetadataStore& store, Catalog& catalog, BlockCounts& counts,
                              const std::vector<const CatalogEntry*>& layers,
                              const Cancellation& cancellation, DiskUsage& usage) {
   uint64_t stored_bytes = 0;
   Status status;
   for (size_t index = 0; status && index < layers.size(); ++index) {
-    status = co_await add_layer_bytes(store, *layers[index], cancellation, stored_bytes);
+    status = co_await add_layer_bytes(store, counts, *layers[index], cancellation, stored_bytes);
   }
   // Read last: it fails if the map blocks may have belonged to the slot's next disk.
   const Result<DiskHeader> header = co_await store.run_with_transient_lock(
@@ -213,10 +251,11 @@ Task<Result<std::vector<DiskUsage>>> describe_disk_usage(MetadataStore& store, C
       disks.push_back({.id = entry.id, .name = entry.name, .size = entry.size});
     }
   }
+  BlockCounts counts(store);
   const Status status =
       co_await for_each_index(disks.size(), disk_concurrency, [&](uint64_t index) {
-        return fill_disk_usage(store, catalog, layers_by_owner[disks[index].id], cancellation,
-                               disks[index]);
+        return fill_disk_usage(store, catalog, counts, layers_by_owner[disks[index].id],
+                               cancellation, disks[index]);
       });
   co_return status.map([&disks] { return std::move(disks); });
 }
