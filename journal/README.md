@@ -14,6 +14,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [automation](automation.md): JSON output, safe retries and the usage listing
 - [live-growth](live-growth.md): Growing the disk of a running domain
 - [overrides](overrides.md): What `force` may discard: extent stamps, staged metadata, and whom to fence
+- [pair-reset](pair-reset.md): Giving up a pair that has lost both stores
 - [pairs](pairs.md): Monitors and commands for several pairs, holds across pairs, and wire versions
 - [rolling-upgrades](rolling-upgrades.md): Who decides that every node is new enough, and a cheap second build
 - [loaded-upgrades](loaded-upgrades.md): Upgrades from every release, with crashes throughout the conversion

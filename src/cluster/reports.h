@@ -162,6 +162,7 @@ struct StoreReport {
   // Of an open store.
   StoreRegistration registration;
   uint64_t proposed_checksum_key = 0;  // For a view that has none: the store's, or a random one.
+  bool has_deleted_store = false;      // Of a blank store: see StoreLink::list_deleted_stores().
 };
 
 struct HostShardReport {

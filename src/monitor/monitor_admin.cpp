@@ -325,8 +325,12 @@ Task<Status> request_monitor_override(EventLoop& loop, std::string address,
 // successor, so at most one request takes effect, and any later view shows whether one has.
 class PrimaryOverride {
  public:
-  PrimaryOverride(EventLoop& loop, std::string target_name, OverrideCallbacks callbacks)
-      : loop_(loop), target_name_(std::move(target_name)), callbacks_(callbacks) {}
+  PrimaryOverride(EventLoop& loop, std::string target_name, OverrideCallbacks callbacks,
+                  VolumeId new_volume_id)
+      : loop_(loop),
+        target_name_(std::move(target_name)),
+        callbacks_(callbacks),
+        new_volume_id_(new_volume_id) {}
 
   Task<Result<ForcedShards>> run_attempts(const ClusterConfig& cluster) {
     const TimePoint deadline = loop_.get_time() + force_retry_timeout;
@@ -371,7 +375,7 @@ class PrimaryOverride {
     }
     const ForcePrimaryRequest request{target_name_, *ticket,
                                       (pending_view_ ? *pending_view_ : view).get_id(),
-                                      select_step(ticket->term)};
+                                      select_step(ticket->term), new_volume_id_};
     Result<ForcedShards> forced = co_await call_monitor<ForcedShards>(loop_, leader->leader.address,
                                                                       request, change_call_timeout);
     if (!forced && is_outcome_unknown(forced.error()) && request.step != OverrideStep::prepare &&
@@ -395,6 +399,10 @@ class PrimaryOverride {
       return make_error(ErrorCode::outdated,
                         "the monitors have committed view {} without an override", view.version);
     }
+    if (new_volume_id_ != VolumeId{} && view.volume_id != new_volume_id_) {
+      return make_error(ErrorCode::busy,
+                        "another command has forced a target; see `fencevol events`");
+    }
     const auto events = std::views::reverse(view.events);
     const auto event = std::ranges::find(events, "override", &StoredEvent::kind);
     if (event != events.end() && event->subject != target_name_) {
@@ -413,6 +421,7 @@ class PrimaryOverride {
   EventLoop& loop_;
   const std::string target_name_;
   const OverrideCallbacks callbacks_;
+  const VolumeId new_volume_id_;
   std::optional<uint64_t> first_term_;
   std::optional<View> pending_view_;  // Its successor may be the override.
   std::optional<Error> failure_;      // The result, unless a pending override is committed.
@@ -575,8 +584,9 @@ Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::s
 
 Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterConfig& cluster,
                                                  std::string target_name, ViewId* override_view_id,
-                                                 OverrideCallbacks callbacks) {
-  PrimaryOverride primary_override(loop, target_name, callbacks);
+                                                 OverrideCallbacks callbacks,
+                                                 VolumeId new_volume_id) {
+  PrimaryOverride primary_override(loop, target_name, callbacks, new_volume_id);
   const Result<ForcedShards> forced = co_await primary_override.run_attempts(cluster);
   if (!forced) {
     co_return forward_error(forced);

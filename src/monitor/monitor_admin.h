@@ -139,6 +139,7 @@ struct ForcePrimaryRequest {
   OverrideTicket ticket;
   ViewId view_id;  // The request is void unless this is the committed view.
   OverrideStep step{};
+  VolumeId new_volume_id{};  // Unless it is zero, the override is that of decide_volume_reset().
 };
 
 struct ForcedShards {
@@ -268,6 +269,7 @@ Task<Status> force_monitor(EventLoop& loop, const ClusterConfig& cluster, std::s
 Task<Result<std::vector<ShardId>>> force_primary(EventLoop& loop, const ClusterConfig& cluster,
                                                  std::string target_name,
                                                  ViewId* override_view_id = nullptr,
-                                                 OverrideCallbacks callbacks = {});
+                                                 OverrideCallbacks callbacks = {},
+                                                 VolumeId new_volume_id = {});
 
 }  // namespace fencevol

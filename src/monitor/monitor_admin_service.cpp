@@ -303,8 +303,11 @@ class RequestHandler {
                            "{} may be running, but {} has no report of its logs",
                            view.get_target(*target).name, context_.node.name);
     }
-    Result<Decision> decision = forced_target.and_then(
-        [&](TargetId target) { return decide_forced_primary(view, evidence, target); });
+    Result<Decision> decision = forced_target.and_then([&](TargetId target) {
+      return request.new_volume_id == VolumeId{}
+                 ? decide_forced_primary(view, evidence, target)
+                 : decide_volume_reset(view, evidence, target, request.new_volume_id);
+    });
     if (!decision) {
       co_return tl::unexpected(mark_as_refusal(decision.error()));
     }

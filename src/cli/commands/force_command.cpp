@@ -113,14 +113,14 @@ Task<> print_outcome(AdminContext context, std::vector<ShardId> forced_shards,
                                         : "`fencevol events` will show it"));
 }
 
-Task<Status> force_target(AdminContext context, std::string name) {
+Task<Status> force_target(AdminContext context, std::string name, VolumeId new_volume_id = {}) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
   if (!status) {
     co_return forward_error(status);
   }
   ViewId view_id;
   const auto shards = co_await force_primary(context.loop, context.cluster, name, &view_id,
-                                             defer_termination_signals());
+                                             defer_termination_signals(), new_volume_id);
   if (!shards) {
     co_return forward_error(shards);
   }
@@ -171,6 +171,20 @@ Task<Status> force_monitor_instances(const PairSet& pairs, const NodeConfig& mon
 }
 
 }  // namespace
+
+Task<Status> reset_pair(AdminContext context, PairIndex index) {
+  const PairSet pairs = co_await discover_targets(context);
+  if (to_integer(index) >= pairs.get_count()) {
+    co_return make_error(ErrorCode::not_found, "pair {} does not exist; the cluster has {} pairs",
+                         index, pairs.get_count());
+  }
+  const AdminContext pair = pairs.get_context(index);
+  const Status status = co_await force_target(pair, pair.cluster.targets.front().name,
+                                              VolumeId{pair.loop.get_random() | 1});
+  co_return add_error_context(fmt::format("pair {} is not reset", index), status).map([index] {
+    fmt::print("pair {} has no disks, and refuses its former stores\n", index);
+  });
+}
 
 Task<Status> force_node(AdminContext context, std::string name) {
   const Result<NodeReference> node = find_node(context.cluster, name);

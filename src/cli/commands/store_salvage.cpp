@@ -1,5 +1,6 @@
 #include "cli/commands/store_salvage.h"
 
+#include "cli/output.h"
 #include "monitor/monitor_admin.h"
 
 namespace fencevol {
@@ -59,6 +60,9 @@ Task<Result<bool>> salvage_store_if_needed(AdminContext context, const NodeConfi
   const auto response =
       co_await call_target(context.loop, target.address, SalvageStoreRequest{}, salvage_timeout);
   if (!response) {
+    if (response.error().code == ErrorCode::not_found) {
+      print_note("if both targets have lost their stores, see `fencevol pair reset --help`");
+    }
     co_return forward_error(add_error_context(target.name + " has no store to force", response));
   }
   if (is_replaced) {

@@ -1,5 +1,6 @@
 // The options of `pair ...`.
 #include "cli/commands/balance_command.h"
+#include "cli/commands/force_command.h"
 #include "cli/commands/move_commands.h"
 #include "cli/program/command_line.h"
 
@@ -24,7 +25,13 @@ class PairGroup final : public CommandGroup {
     CLI::App& reopen = line.add_admin_command(
         pair, "reopen", "Let a pair accept new disks again after `pair remove`",
         [this](AdminContext context) { return reopen_pair(context, PairIndex{index_}); });
-    for (CLI::App* command : {&remove, &reopen}) {
+    CLI::App& reset = line.add_admin_command(
+        pair, "reset", "Give up the disks of a pair that has lost both stores, and start it empty",
+        [this](AdminContext context) { return reset_pair(context, PairIndex{index_}); });
+    reset.add_flag("--accept-data-loss")
+        ->description("The pair's former stores can never be used again")
+        ->required();
+    for (CLI::App* command : {&remove, &reopen, &reset}) {
       command->add_option("PAIR", index_, "The pair's index")
           ->required()
           ->check(CLI::Range(0U, max_pair_count - 1));

@@ -9,22 +9,6 @@
 namespace fencevol {
 namespace {
 
-void start_volume_epoch(ViewDraft& draft, std::string_view reason) {
-  increment_counter<"membership.volume_epoch_started">();
-  View& view = draft.edit_view();
-  view.volume_epoch = std::max(view.volume_epoch + 1, view.epoch_floor);
-  view.unverified_shards.clear();
-  draft.add_event("rollback", "volume", fmt::format("epoch {}: {}", view.volume_epoch, reason));
-  // Also a host without an epoch: the forced log may end before its journal was written in place.
-  for (HostEntry& host : view.hosts) {
-    if (std::exchange(host.state, HostState::fencing) != HostState::fencing) {
-      draft.add_event("fencing", host.name,
-                      fmt::format("epoch {}: an override may have discarded commits", host.epoch));
-    }
-    host.revoke_clients();
-  }
-}
-
 // A member that has kept running has offered its view to the forced monitor.
 bool is_view_in_use(const View& view, const Evidence& evidence) {
   for (uint32_t index = 0; index < view.hosts.size(); ++index) {
@@ -89,6 +73,22 @@ std::optional<std::string> find_rollback_reason(PolicyRound& round) {
 }
 
 }  // namespace
+
+void start_volume_epoch(ViewDraft& draft, std::string_view reason) {
+  increment_counter<"membership.volume_epoch_started">();
+  View& view = draft.edit_view();
+  view.volume_epoch = std::max(view.volume_epoch + 1, view.epoch_floor);
+  view.unverified_shards.clear();
+  draft.add_event("rollback", "volume", fmt::format("epoch {}: {}", view.volume_epoch, reason));
+  // Also a host without an epoch: the forced log may end before its journal was written in place.
+  for (HostEntry& host : view.hosts) {
+    if (std::exchange(host.state, HostState::fencing) != HostState::fencing) {
+      draft.add_event("fencing", host.name,
+                      fmt::format("epoch {}: an override may have discarded commits", host.epoch));
+    }
+    host.revoke_clients();
+  }
+}
 
 void raise_epoch_floor(PolicyRound& round) {
   const bool is_in_use = is_view_in_use(round.view, round.evidence);

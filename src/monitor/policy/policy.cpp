@@ -229,19 +229,14 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   return round.draft.take_decision();
 }
 
-Result<Decision> decide_forced_primary(const View& view, const Evidence& evidence,
-                                       TargetId target) {
-  if (to_integer(target) >= view.targets.size()) {
-    return make_error(ErrorCode::not_found, "target index is {}; the cluster has {} targets",
-                      target, view.targets.size());
-  }
+namespace {
+
+Status draft_override(const View& view, const Evidence& evidence, TargetId target,
+                      ViewDraft& draft) {
   const std::string& name = view.get_target(target).name;
   const TargetEvidence& candidate = evidence.get_target(target);
   if (!candidate.is_recent) {
     return make_error(ErrorCode::unavailable, "{} sends no heartbeats", name);
-  }
-  if (!std::ranges::all_of(candidate.get_reports(), &ShardReport::has_store)) {
-    return make_error(ErrorCode::invalid_argument, "{} has no usable store", name);
   }
   if (candidate.has_foreign_store) {
     return make_error(ErrorCode::invalid_argument, "{}", describe_foreign_store(name));
@@ -253,7 +248,6 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
                       "the target that has not served last, and force the other one",
                       name);
   }
-  ViewDraft draft(view);
   const bool is_view_unproven = find_view_wait_reason(view, evidence).has_value();
   const std::vector<ShardId> shards = is_view_unproven
                                           ? select_newest_shards(view, evidence, target)
@@ -323,7 +317,59 @@ Result<Decision> decide_forced_primary(const View& view, const Evidence& evidenc
       entry.committed_floor = report->last_position;
     }
   }
-  return *draft.take_decision();
+  return {};
+}
+
+// A target that is down, or that cannot read its store, may have the data.
+Status check_store_is_blank(const View& view, const Evidence& evidence, TargetId target) {
+  const std::string& name = view.get_target(target).name;
+  const TargetEvidence& member = evidence.get_target(target);
+  const StoreReport* store = member.find_store_report();
+  if (store == nullptr) {
+    return make_error(ErrorCode::busy, "{} is down; if its drive is lost, start it with a new one",
+                      name);
+  }
+  if (store->state != StoreState::blank || store->has_deleted_store) {
+    return make_error(ErrorCode::busy, "{} may have data{}", name,
+                      store->problem.empty() ? "" : ": " + store->problem);
+  }
+  if (member.get_reports().size() != view.shards.size()) {
+    return make_error(ErrorCode::busy, "{} has yet to report its shards", name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Decision> decide_forced_primary(const View& view, const Evidence& evidence,
+                                       TargetId target) {
+  if (to_integer(target) >= view.targets.size()) {
+    return make_error(ErrorCode::not_found, "target index is {}; the cluster has {} targets",
+                      target, view.targets.size());
+  }
+  if (const TargetEvidence& candidate = evidence.get_target(target);
+      candidate.is_recent &&
+      !std::ranges::all_of(candidate.get_reports(), &ShardReport::has_store)) {
+    return make_error(ErrorCode::invalid_argument, "{} has no usable store",
+                      view.get_target(target).name);
+  }
+  ViewDraft draft(view);
+  return draft_override(view, evidence, target, draft).map([&] { return *draft.take_decision(); });
+}
+
+Result<Decision> decide_volume_reset(const View& view, const Evidence& evidence, TargetId target,
+                                     VolumeId new_volume_id) {
+  Status status;
+  for (uint32_t index = 0; status && index < view.targets.size(); ++index) {
+    status = check_store_is_blank(view, evidence, TargetId{index});
+  }
+  ViewDraft draft(view);
+  return status.and_then([&] { return draft_override(view, evidence, target, draft); }).map([&] {
+    draft.edit_view().volume_id = new_volume_id;
+    draft.edit_view().accepts_logs_without_volume_id = false;
+    start_volume_epoch(draft, "the operator has reset the pair, which discards all its disks");
+    return *draft.take_decision();
+  });
 }
 
 std::optional<Decision> decide_override_confirmation(const View& view,

@@ -112,6 +112,12 @@ void record_outages(const View& view, const Evidence& evidence, const Settings& 
 // has no serving primary. They start only after decide_override_confirmation().
 Result<Decision> decide_forced_primary(const View& view, const Evidence& evidence, TargetId target);
 
+// The override that gives up all data. It requires that every target runs with a blank store,
+// and makes `target` format its own. Under `new_volume_id`, every earlier store is foreign, so that
+// none can serve or be forced again.
+Result<Decision> decide_volume_reset(const View& view, const Evidence& evidence, TargetId target,
+                                     VolumeId new_volume_id);
+
 using OverrideEpochs = std::map<ShardId, ShardEpoch>;
 
 // I23: the command has reported the override that started `epochs`, which may now discard records.

@@ -124,6 +124,54 @@ TEST_F(OldMonitorDisks, ServeNothingWhileAnExcludedTargetIsDown) {
   EXPECT_EQ(read_block(open_client(1), 0), value);
 }
 
+using LostPair = Scenario;
+
+TEST_F(LostPair, ResetNeedsTwoBlankStoresAndRefusesTheFormerOnes) {
+  const auto reset_volume = [this] {
+    return simulator.run_task(force_primary(cluster.get_controller_loop(), cluster.get_config(),
+                                            "target-0", nullptr, {}, VolumeId{7}));
+  };
+  const auto restart_target = [this](size_t index, const DiskSnapshot& disk) {
+    get_target(index).machine.cut_power();
+    get_target(index).machine.get_disk().restore_snapshot(disk);
+    cluster.start_node(get_target(index));
+    simulator.run_for(5s);
+  };
+  save_blocks(open_client(0), 0);
+  std::vector<DiskSnapshot> former_disks;
+  for (const size_t index : {0, 1}) {
+    get_target(index).machine.cut_power();
+    former_disks.push_back(get_target(index).machine.get_disk().take_snapshot());
+  }
+  restart_target(0, {});
+  EXPECT_EQ(reset_volume().error().code, ErrorCode::busy);
+
+  restart_target(1, {});
+  for (size_t host = 0; host < 3; ++host) {
+    allow_fence(host);
+  }
+  cluster.get_observer().allow_rollback(never);
+  const Duration reset_time = cluster.get_time();
+  ASSERT_TRUE(reset_volume());
+  wait_until_healthy();
+  history.disks[disk].truncations.push_back({0, reset_time, cluster.get_time()});  // A deletion.
+
+  std::vector<DiskSnapshot> new_disks;
+  for (const size_t index : {0, 1}) {
+    get_target(index).machine.cut_power();
+    new_disks.push_back(get_target(index).machine.get_disk().take_snapshot());
+  }
+  for (const size_t index : {0, 1}) {
+    restart_target(index, former_disks[index]);
+  }
+  simulator.run_for(30s);
+  EXPECT_TRUE(std::ranges::none_of(fetch_status().shards, &ShardStatus::is_serving));
+  for (const size_t index : {0, 1}) {
+    restart_target(index, new_disks[index]);
+  }
+  wait_until_healthy();
+}
+
 TEST_P(StaleDisk, TargetWaitsForItsPeerAndThenCatchesUp) {
   Client& writer = open_client(0);
   Client& reader = open_client(1);

@@ -79,7 +79,7 @@ Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
       if (is_format_due) {
         co_await confirm_serving_peers();
       }
-      if (is_format_due && is_replaceable()) {
+      if ((is_format_due && is_replaceable()) || is_reset_ordered()) {
         store = co_await replace_store(store.error());
         if (!store && store.error().code == ErrorCode::no_space &&
             !link_.list_deleted_stores().empty() &&
@@ -318,7 +318,8 @@ void StoreOpener::report_fault(Fault fault, const std::string& cause, std::strin
     absent_replicas_.clear();
   }
   std::string problem = fmt::format("no usable store ({}); {}", cause, remedy);
-  for (const std::string& path : link_.list_deleted_stores()) {
+  const std::vector<std::string> deleted_paths = link_.list_deleted_stores();
+  for (const std::string& path : deleted_paths) {
     problem += fmt::format(". A deleted store is kept as {}; rename it to restore it", path);
   }
   if (std::exchange(problem_, problem) != problem) {
@@ -326,7 +327,9 @@ void StoreOpener::report_fault(Fault fault, const std::string& cause, std::strin
     log_warning("{}", problem);
   }
   member_.set_store_report(
-      {fault == Fault::blank ? StoreState::blank : StoreState::unavailable, problem});
+      {.state = fault == Fault::blank ? StoreState::blank : StoreState::unavailable,
+       .problem = problem,
+       .has_deleted_store = !deleted_paths.empty()});
 }
 
 Status StoreOpener::start_absent_replicas() {
@@ -362,12 +365,22 @@ bool StoreOpener::is_replaceable() const {
              std::ranges::count_if(view_->shards, is_own_shard);
 }
 
+// Only decide_volume_reset() forces a process that has not opened a store.
+bool StoreOpener::is_reset_ordered() const {
+  const auto is_forced = [this](const ShardEntry& entry) {
+    return entry.primary_incarnation == member_.get_incarnation() &&
+           entry.epoch == entry.override_epoch;
+  };
+  return fault_ == Fault::blank && view_ && view_->unconfirmed_overrides.empty() &&
+         std::ranges::all_of(view_->shards, is_forced);
+}
+
 // The error names a checksum of the damaged bytes, so it changes if they differ between reads.
 bool StoreOpener::may_be_misread(TimePoint attempt_time) const {
   return fault_ == Fault::damaged && attempt_time - problem_time_ < min_retry_time;
 }
 
-// I3: an empty store is created only once another target serves every shard.
+// I3: an empty store is created only once another target serves every shard, or after a reset.
 Task<StoreOpener::OpenResult> StoreOpener::replace_store(Error cause) {
   uint64_t peer_data_capacity = 0;
   for (const auto& replica : absent_replicas_) {

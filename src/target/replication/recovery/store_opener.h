@@ -50,6 +50,7 @@ class StoreOpener {
   void report_fault(Fault fault, const std::string& cause, std::string_view remedy);
   Status start_absent_replicas();
   bool is_replaceable() const;
+  bool is_reset_ordered() const;
   bool may_be_misread(TimePoint attempt_time) const;
   void request_attempt();
 
