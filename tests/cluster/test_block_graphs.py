@@ -175,7 +175,7 @@ def can_overwrite_outdated_read(cluster, disk, driver, is_host_restarted=False):
     with Vm(hosts[0], disk, *options) as writer, Vm(hosts[1], disk, *options, *INCOMING) as vm:
         assert writer.migrate_to(vm, cluster.scratch_directory / disk)
         writer.resume_after_migration()
-        device = {"driver": driver, "drive": "root", "serial": "1", "share-rw": "on"}
+        device = {"driver": driver, "drive": "root", "serial": "1", "share-rw": True}
         vm.run_monitor_command("device_add", device)
         if is_host_restarted:
             hosts[1].stop_process()
