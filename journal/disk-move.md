@@ -72,6 +72,9 @@ The move refused an owner whose host was `fenced`, but not one whose host had jo
 | Reserve the disks of such attachments, and compare the epoch of the host's summary | Rejected. The mover would recall another host's summary block, and a gap before the first summary would remain |
 | Only the owner's host moves the disk, while it is active | Chosen. Its registry has the suspended record from its start. The command repeats a `busy` request on that host, so other moves cost no further query |
 
+A plain client had a second way there. It opened its disk while its restarted host had yet to join the destination, whose summary then made that process stale.
+The move committed, and the client lost its connection. It is now refused before the commit.
+
 **Zeros lost their space.** A block that was reserved with `NO_HOLE`, or written with zeros, became a hole, so its overwrite could fail in a full pair.
 For a chunk with a zero block, the mover now fetches the extent's mask from the primary, and reserves those blocks in the destination. Its cache alone does not suffice,
 because a read stores a reserved block there as a hole. Blocks that a clone inherits have no space of their own, and their zeros stay holes.

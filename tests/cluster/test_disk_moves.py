@@ -304,6 +304,25 @@ def test_stale_plain_client_is_refused_after_its_host_has_lost_the_registry(clus
         assert "is stale" in refusal.result()
 
 
+def test_disk_stays_for_a_plain_client_that_the_destination_would_refuse(cluster):
+    """Only the summary in the destination lists this process, and that pair answers last."""
+    host = cluster.hosts[1]
+    cluster.run_cli("disk", "create", "other", "--size", MIB, "--pair", 1)
+    other_handle = connect_handle(host, "other")
+    other_handle.pwrite(b"\1" * 4096, 0)
+    cluster.cut_power([host])
+    cluster.run_cli("host", "fence", host.name)
+    for target in get_targets(cluster, 1):
+        target.pause_process()
+    host.start_process()
+    with open_disk(host, "vm") as handle:
+        for target in get_targets(cluster, 1):
+            target.resume_process()
+        cluster.run_cli("wait")
+        assert "is stale in pair 1" in refuse_move(cluster)
+        handle.pwrite(b"\2" * 4096, 0, nbd.CMD_FLAG_FUA)
+
+
 def test_clone_is_flattened_and_its_template_is_refused(cluster):
     content = fill_disk(cluster.hosts[0], "vm")
     cluster.run_cli("snapshot", "create", "vm@v1")

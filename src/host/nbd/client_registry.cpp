@@ -272,6 +272,11 @@ bool ClientRegistry::may_reconnect_by_name(const ProcessIdentity& client,
                      });
 }
 
+bool ClientRegistry::accepts_moved_client(const ProcessIdentity& client,
+                                          const std::string& name) const {
+  return !may_reconnect_by_name(client, compute_name_checksum(name));
+}
+
 bool ClientRegistry::may_lack_record(const ProcessIdentity& client) const {
   return !(evidence_status_ && *evidence_status_) &&
          client.start_time <= context_.runtime.get_process_identity().start_time;

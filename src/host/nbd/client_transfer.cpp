@@ -40,8 +40,14 @@ Status ClientTransfer::check_clients(size_t handle_count, DiskPolicy policy) con
         !obstacle.empty()) {
       return refuse(obstacle);
     }
-    if (!keys.empty() && !connection->get_session().has_attachment()) {
+    const DiskSession& session = connection->get_session();
+    if (!keys.empty() && !session.has_attachment()) {
       return refuse("it has both an attachment and a client without a token");
+    }
+    if (keys.empty() &&
+        !destination_->get_registry().accepts_moved_client(session.get_client(), disk_.name)) {
+      return refuse(fmt::format("its client, process {}, is stale in pair {}; restart that process",
+                                session.get_client().pid, destination_->get_index()));
     }
   }
   if (handle_count != keys.size() + connections.size()) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <boost/pfr/core.hpp>
 #include <string_view>
 #include <vector>
