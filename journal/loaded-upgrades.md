@@ -22,9 +22,9 @@ The upgraded cluster then survives a power loss under load, a second pair, a sna
 
 ## Results
 
-24 of 24 runs passed, 8 for each release: 12 with their stores in memory, and 12 on a disk. They found no defect.
+36 of 36 runs passed, 12 for each release: seeds 0 to 3 with their stores in memory, and 4 to 11 on a disk. They found no defect.
 
 Of the 288 timed crashes of the first 12 runs, 158 left both stores in their old format, 6 left one, and 124 neither. In each of those runs, 5 to 11 target processes were crashed
-after they had converted checksums. In each of the other 12, both targets were still converting after the last crash.
+after they had converted checksums. In each of the next 12, both targets were still converting after the last crash.
 
 Not covered: block devices, read errors, a target that is out of sync at the upgrade, and writes that are torn within a block.
