@@ -62,3 +62,13 @@ On two cores, a guest's shell once got only the end of a command line. The shell
 received SIGCHLD when the load's orphaned subshell exited, and busybox's `read` then restarts without
 the bytes that it has already consumed. A slow writer to busybox in a PID namespace reproduced it. The
 loop now runs in a subshell.
+
+## QEMU 10.0
+
+The cluster, guest and package tests that run VMs ran once with 10.0.2 from Debian's backports, under libvirt 9.0. Three passed `share-rw` as a string.
+
+The product had one fault: after a restart of its host, a guest could stay paused for good. libvirt reported `paused (unknown)`, while QEMU said `io-error`, and
+`resume-guests` resumed only `paused (I/O error)`. The probable cause is that QEMU now limits the rate of its error events, so that the pause is reported first. The
+script now also accepts an unknown reason, and still requires a failed disk in `domblkerror`.
+
+A first attempt overlaid the new packages on the old ones, and every start of a domain failed, until the modules of 7.2 were hidden.

@@ -16,6 +16,8 @@ from manual import find_manual_commands, replace_socket_path
 
 QEMU_COMMANDS = find_manual_commands("^qemu-system")
 ATTACH_COMMAND = find_manual_commands("^TOKEN=")["vms-0"]
+# `domstate` can lack the reason of a pause under QEMU 10.0.
+STATE_COMMAND = "qemu-monitor-command vm-1 --hmp info status"
 
 
 @contextlib.contextmanager
@@ -79,14 +81,14 @@ def test_full_store_pauses_the_guest_until_there_is_space(cluster, prefix, name)
     assert "No space left" in run_command(*fill_command, check=False).stdout
     if name == "domain":
         console = run_example_domain(cluster, prefix)
-        state_command, resume_command = "domstate --reason vm-1", "resume vm-1"
+        state_command, resume_command = STATE_COMMAND, "resume vm-1"
         pause_command = "suspend vm-1"
     else:
         console = run_manual_qemu(cluster, QEMU_COMMANDS[name])
         state_command, resume_command, pause_command = "info status", "cont", "stop"
 
     def is_paused():
-        return re.search(r"paused \((I/O |io-)error\)", run_console_command(state_command))
+        return "paused (io-error)" in run_console_command(state_command)
 
     def read_counters():
         with open_disk(other_host, "vm-1") as handle:
@@ -132,7 +134,7 @@ def test_example_domain_boots_resumes_after_a_restart_and_stops_at_a_fence(clust
         return int(wait_until(try_read_counter, "a read falls between two writes of the owner"))
 
     def is_paused():
-        return "paused (I/O error)" in run_virsh_command("domstate --reason vm-1")
+        return "paused (io-error)" in run_virsh_command(STATE_COMMAND)
 
     with run_example_domain(cluster, prefix) as run_virsh_command:
         wait_until(lambda: read_counter() > 2, "the guest writes", GUEST_TIMEOUT)

@@ -303,7 +303,7 @@ def test_domain_starts_elsewhere_after_its_host_has_died(cluster, daemons, domai
     first.host.start_process()
 
     def is_paused():
-        return "paused (I/O error)" in first.run_virsh("domstate", "--reason", NAME)
+        return "paused (io-error)" in run_monitor_command(first, "info status")
 
     wait_until(is_paused, "the old guest pauses")
     counter = get_guest_counter(first)
