@@ -94,7 +94,7 @@ class RequestHandler {
     co_return make_error(ErrorCode::unavailable, "{} is not the leader", context_.node.name);
   }
 
-  // I22: a change to a view that may be old would let it pass for a newer one.
+  // I22: a change to a view that may be old would let it be misidentified as a newer one.
   Task<Status> wait_for_confirmed_view() {
     const Status status = co_await wait_as_leader([this] { return can_propose(); });
     const View& view = monitor_->get_view();

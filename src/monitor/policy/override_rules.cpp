@@ -39,7 +39,7 @@ std::optional<std::string> find_diverged_host(const View& view, const Evidence& 
 }
 
 // A `fencing` host must end the verification: the fence record that the forced primary appends
-// would pass for evidence.
+// would be misidentified as evidence.
 std::optional<std::string> find_verification_obstacle(const View& view) {
   for (const HostEntry& host : view.hosts) {
     if (host.state == HostState::fencing || host.state == HostState::stopped) {

@@ -153,7 +153,7 @@ void HostFencer::discard_obsolete_ring_blocks(const View& view,
 }
 
 void HostFencer::append_missing_records(const View& view) {
-  // I23: in an unverified log, the records would pass for evidence that it is complete.
+  // I23: in an unverified log, the records would be misidentified as proof that it is complete.
   if (is_paused_ || view.is_unverified(shard_)) {
     return;
   }

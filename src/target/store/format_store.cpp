@@ -65,7 +65,7 @@ Task<Result<bool>> check_may_overwrite(StoreFile& file, StoreParameters paramete
 }
 
 // The segments of an earlier layout may have covered the space around the roots and after the last
-// segment, where a tenant's data would pass for a foreign signature.
+// segment, where a tenant's data would be misidentified as a foreign signature.
 Task<Status> erase_unused_space(StoreFile& file, StoreLayout layout) {
   constexpr uint64_t max_block_count = mebibyte / block_size;
   const uint64_t end = std::min(file.get_size(), max_store_size - 1) / block_size;

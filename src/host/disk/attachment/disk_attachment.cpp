@@ -106,7 +106,7 @@ Task<Status> DiskAttachment::commit_attach() {
     position_.revision = header->writer.revision;
     position_.reset_count = header->attachments.reset_count;
     if (plan_.state == AttachmentState::shared) {
-      // Before the update, it would pass for the claim of the token's previous attachment.
+      // Before the update, it would be misidentified as the token's previous claim.
       co_await context_.claims.acquire_claim(claim_, token_, position_);
     }
     is_recorded_ = true;

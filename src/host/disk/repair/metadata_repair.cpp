@@ -280,7 +280,7 @@ Task<Status> MetadataRepair::accept_disk(std::string name, Cancellation cancella
   }
   uint64_t extent_count = 0;
   for (const CatalogEntry& layer : *layers) {
-    // Only the owner of a template can vouch for the data that all its clones read.
+    // Only the owner of a template can validate the data that all its clones read.
     if (layer.get_owner_id() != layers->front().get_owner_id()) {
       break;
     }
