@@ -28,6 +28,16 @@ Making `create` and `delete` idempotent by default would break `disk create NAME
 | `disk list --json` | 0.28, 0.27, 0.25 s |
 | `disk list --usage --json` | 2.07, 2.07, 2.02 s |
 
-That is 200,000 metadata blocks, about 9 µs each. Filled disks were not measured, and miss the goal of 2 s: each mapped extent costs one more request.
-Meeting it needs a counter for each disk that the targets maintain, which was not built. `--usage` is a flag because of that cost, and because the
-headers' locks can wait for a silent host.
+That is 200,000 metadata blocks, about 9 µs each. `--usage` is a flag because of that cost, and because the headers' locks can wait for a silent host.
+
+Each mapped extent cost one more request. The guess was that only a counter for each disk, maintained by the targets, could avoid that. But the targets' index already has
+each extent's mask, so one request now returns the block counts of a group of 8,192 extents, and a listing fetches each group once. That is at most about 1,000 requests for a volume of 8 TiB.
+
+The same 40,000 disks with 16 mapped extents each, on 8 cores at a load average of about 45; three alternating starts of the cluster, with three listings each:
+
+| Requests | Time | Processor time of the hosts | Of the targets |
+|---|---|---|---|
+| One for each extent | 2.4 to 3.8 s | 2.2 to 3.2 s | 2.6 to 3.2 s |
+| One for each group | 1.5 to 1.9 s | 1.3 to 1.6 s | 1.2 to 1.4 s |
+
+On 2 cores the times were 4.4 to 5.9 s and 2.5 to 3.2 s. The metadata blocks remain the cost. Fully mapped volumes were not measured: they add one table lookup for each of up to 32 million extents.

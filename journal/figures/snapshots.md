@@ -25,6 +25,9 @@ Every read was verified. [The journal](../snapshot-streams.md) has the single ru
 | `snapshot export` piped into `snapshot import`, full | 0.57 | 9.8 |
 | The same for 1% of the blocks | 0.08 | 0.27 |
 
+The pause does not grow with the disk. On commit 5412bf3f, with 8 cores at a load average of 35, the client's slowest write during five creations took 0.4 to 1.9 ms for a disk of 32 MiB,
+and 0.4 to 1.5 ms for one of 4 TiB with 32,768 mapped extents.
+
 ## Chains
 
 `bench/measure_layers.py DIR --size-mib 128`, one run. Every layer has blocks in every extent, which is the
