@@ -397,3 +397,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K672](K672-restore-misses-a-change.md): `attach --after` misses three changes of a disk
 - [K680](K680-older-crash-log.md): An older content of the crash log overwrites saved data, or hides a lost write
 - [K681](K681-stale-client-of-a-moved-disk.md): A stale plain client is admitted to a disk that has moved
+- [K780](K780-inactive-destination-cannot-migrate.md): A destination that has not yet run cannot migrate again

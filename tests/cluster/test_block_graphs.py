@@ -7,6 +7,7 @@ import pytest
 from attachments import attach_export, get_token
 from clients import open_disk
 from harness import MIB, run_command
+from test_hidden_clients import start_relay
 from test_second_starts import INCOMING, Vm
 
 DEVICE = ["-machine", "pc", "-m", "32", "-device", "virtio-blk,drive=top,share-rw=on"]
@@ -114,6 +115,23 @@ def test_flash_device_in_a_part_of_a_disk_migrates_only_with_tokens(
     assert can_write_flash_after_migration(cluster, disk, graph, has_tokens) == has_tokens
 
 
+@pytest.mark.parametrize("relay", ["socat", "storage_daemon"])
+def test_flash_device_migrates_by_token_behind_a_relay(cluster, relay):
+    hosts, disk = cluster.hosts, cluster.create_disk(size=2 * MIB)
+    options = make_flash_options(cluster, disk, "driver=raw,file=root")
+    exports = make_export_names(cluster, disk, has_tokens=True)
+    with (
+        start_relay(cluster, relay, hosts[0], exports[0]) as source_export,
+        start_relay(cluster, relay, hosts[1], exports[1]) as destination_export,
+        Vm(*source_export, *options) as source,
+        Vm(*destination_export, *options, *INCOMING) as destination,
+    ):
+        assert source.run_request("write -P 1 4k 512", "top")
+        assert source.migrate_to(destination, cluster.scratch_directory / disk)
+        assert destination.run_request("write -f -P 2 8k 512", "top")
+        assert destination.run_request("read -P 2 8k 512", "top")
+
+
 def test_flash_device_of_a_whole_disk_is_rewritten_without_a_wait_for_the_source(cluster):
     """The source's requests bypass the device's memory, so the last one restores its content."""
     hosts, disk = cluster.hosts, cluster.create_disk(size=2 * MIB)
@@ -198,3 +216,26 @@ def test_overwrite_of_an_outdated_read_fails_after_a_reconnect(unstarted_cluster
     cluster.start_cluster()
     disk = cluster.create_disk()
     assert not can_overwrite_outdated_read(cluster, disk, "virtio-blk", is_host_restarted=True)
+
+
+def can_flush_before_activation(cluster, has_tokens):
+    """QEMU 11.1 sends this flush when a VM that is paused since its migration migrates again.
+
+    With `late-block-activate`, it has not read the qcow2 header again by then.
+    """
+    disk = cluster.create_disk()
+    exports = make_export_names(cluster, disk, has_tokens)
+    with Vm(cluster.hosts[0], exports[0]) as source:
+        with Vm(cluster.hosts[1], exports[1], *INCOMING) as destination:
+            assert destination.run_request("read 0 4k")
+            assert source.run_request("write -f -P 1 0 4k")
+            assert source.migrate_to(destination, cluster.scratch_directory / disk)
+            source.kill_process()
+            # The command `flush` reports no error.
+            arguments = {"command-line": 'qemu-io root "flush"'}
+            destination.run_monitor_command("human-monitor-command", arguments)
+    return "may neither write nor migrate" not in cluster.hosts[1].read_log()
+
+
+def test_attached_destination_flushes_before_its_activation(cluster):
+    assert can_flush_before_activation(cluster, has_tokens=True)

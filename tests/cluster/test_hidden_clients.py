@@ -21,8 +21,8 @@ from test_second_starts import INCOMING, Vm
 
 
 @contextlib.contextmanager
-def start_socat(cluster, host):
-    proxy = Node(cluster.scratch_directory, "proxy")
+def start_socat(cluster, host, name="proxy"):
+    proxy = Node(cluster.scratch_directory, name)
     proxy.directory.mkdir(exist_ok=True)
     proxy.socket_path.unlink(missing_ok=True)
     addresses = [f"UNIX-LISTEN:{proxy.socket_path},fork", f"UNIX-CONNECT:{host.socket_path}"]
@@ -68,6 +68,18 @@ def start_storage_daemon(cluster, host, disk, name):
             yield daemon
         finally:
             process.kill()
+
+
+@contextlib.contextmanager
+def start_relay(cluster, relay, host, export):
+    """Yields the Node and the export name that QEMU uses."""
+    name = f"relay-{host.name}"
+    if relay == "socat":
+        with start_socat(cluster, host, name) as proxy:
+            yield proxy, export
+    else:
+        with start_storage_daemon(cluster, host, export, name) as daemon:
+            yield daemon, "root"
 
 
 @contextlib.contextmanager
