@@ -44,7 +44,8 @@ Each cell has the p99 in ms of the third second after that, of all disks and of 
 The price is paid in a lasting overload. With 400 and 70 us, or 122% of the thread, the quiet disks have 78 ms instead of 38, and the thread carries 13,450 blocks/s instead of 12,830.
 
 My first parameters showed no difference, because the limit ended by itself. Real processes show the symptom, with `scheduler.rate_limited` rising only
-during the backlog, but two alternating pairs of runs decided nothing: 7,785 and 1,300 ms before and 27 and 2,919 after, in the order of their steal time.
+during the backlog, but two alternating pairs of runs decided nothing: 7,785 and 1,300 ms before and 27 and 2,919 after, with 2 to 9 cores of steal time. On a calmer machine, at 1.6 times the
+rate, neither version had a backlog: 124, 60 and 22 ms before, and 68, 88 and 13 after. So only the model shows this gain.
 
 ## The cost of a record
 
@@ -80,3 +81,55 @@ scheduler, so rewrites still coalesce under overload. Waiting could save no mess
 | `sequential-writes`, MB/s | 189, 274 | 190, 266 |
 
 The targets get 2 to 7% more work, for the rewrites that the cache no longer absorbs. A p99 of 3 ms is out of reach here: 1 MiB takes the host's thread 1.4 ms, and each target as long again.
+
+## Partial writes without a read
+
+[Two designs](host-data-path.md#partial-writes) had failed. A third would send only the written sectors, and let the primary merge them. Before building it, I measured its upper bound with
+a throwaway host that takes every uncached block for zeros, under a load without reads. That saves the whole read, where the real design would still read on the primary.
+
+| | Read first | No read at all |
+|---|---|---|
+| `fleet-misaligned --write-fraction 1`: hosts' us for each write | 49.7, 49.5 | 41.9, 42.0 |
+| Targets' us | 53.3, 54.1 | 50.3, 50.5 |
+| Saved write, p50 in ms | 3.6, 3.3 | 2.7, 2.5 |
+| `misaligned-writes`: ops/s; targets' us | 16,800; 45 | 28,700; 36 |
+
+The targets are the limit of the fleet, and would gain at most 6%, before the cost of merging. Their cost is the two blocks that each write replicates and stores. It was not built.
+One disk's 150,000 writes per second are 1,230 MB/s of blocks, over twice its sequential rate. That needs a store that logs sectors.
+
+## First writes, boots and evacuations
+
+Nothing was changed for these.
+
+- A first write costs the host's thread 24 us, and the goal allows 6.7. The profile is flat: copies 12%, the crash log 12%, the allocator 10%, locks 7%. One zeroing record for a whole
+  batch would save an estimated sixth. On that workload's 2 TiB disk, map blocks and the journal add 2 KB to each write.
+- The tail of `fleet-boot` is its first second: 15.7 ms, and then 3.7 to 5.8. No step of an open has over 3% of the CPU time. The previous hosts still hold their locks in that second,
+  because the generator boots at once after the shutdown.
+- `fleet-evacuation` gives one host 19,000 writes at once, which take its thread an estimated 0.4 s. Both events weigh ten times more in a run of 6 s than in one of 60.
+
+## One lock for a store on tmpfs
+
+Linux holds a tmpfs file's inode lock during each write. Three processes wrote 3,600 MB/s to one file, 10,200 to three, and one process 4,100. A target's data threads, its compaction and its
+prewriter all share that lock. In `fleet-misaligned` at a third of its rate it was held 12 to 16% of the time, which suggests 35 to 50% at full size. Its holder can be a worker thread that shares
+a CPU with hosts. That may explain some tails in memory; I did not show it. Mapping the file would avoid the lock, but a killed target would unmap it before its sockets close, so that was not built.
+
+The old figures had a warm-up of 3 s. The prewriter then still writes as many bytes as the log, and in four of six runs the median fell by half or more after the first seconds, probably because it had finished.
+Use the default warm-up.
+
+## The result
+
+One run of 10 s each at `ccf18da8`, after a warm-up of 2 s, with one shard group at `--scale 3`, on 8 cores at a load average of 25. Each data thread had its full-size load and a CPU of its own,
+but no second thread shared its store.
+
+| Workload | Saved write p50, ms | p99 | Generator lag, p99 | Hosts' + targets' us | Steal, cores |
+|---|---|---|---|---|---|
+| `fleet` | 0.42 | 1.9 | 0.2 | 34 + 24 | 0.04 |
+| `fleet-database` | 0.54 | 5.4 | 1.3 | 52 + 37 | 0.03 |
+| `fleet-misaligned` | 0.78 | 9.4 | 0.9 | 44 + 33 | 0.01 |
+| `fleet-bursts` | 0.61 | 30 | 2.6 | 35 + 23 | 0.20 |
+| `fleet-cold-reads` | 0.98 | 13 | 2.3 | 55 + 24 | 1.69 |
+
+None had a backlog, and all variants miss 3 ms. This layout cannot be compared with the full-size figures: the old code had no lasting backlog in it either. In `fleet-misaligned` the data threads were 80% busy.
+A lower limit for inline tmpfs writes (48 KiB) and a shorter write-back period (25 ms) made no visible difference in two runs each.
+
+What remains is the threads' utilization. [A fourth thread](target-data-path.md#more-threads) would lower it by a quarter, at the price of a fourth log. That was not measured on these workloads.
