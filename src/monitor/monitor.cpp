@@ -358,9 +358,8 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
     floors_.merge_floors(observation.floors);
   }
   schedule_step(!observation.absent_hosts.empty() || !observation.expired_leases.empty() ||
-                std::ranges::any_of(observation.targets, [this](const TargetPresence& target) {
-                  return target.presence.is_disconnected ||
-                         target.presence.silence >= context_.node.settings.target_timeout;
+                std::ranges::any_of(observation.targets, [](const TargetPresence& target) {
+                  return target.presence.is_disconnected;
                 }));
   links_.close_replaced_links();
 }
@@ -387,11 +386,9 @@ void Monitor::on_peer_disconnect(MonitorId peer) {
 
 void Monitor::run_tick() {
   const TimePoint now = context_.loop.get_time();
+  tick_timer_->start(min_tick_interval +
+                     Duration(context_.loop.get_random() % tick_jitter.count()));
   registry_.advance_time(now);
-  // A failover waits for the observations of a majority, so each is sent when it becomes decisive.
-  tick_timer_->start(std::min(
-      min_tick_interval + Duration(context_.loop.get_random() % tick_jitter.count()),
-      registry_.get_time_until_target_silence(context_.node.settings.target_timeout, now)));
   links_.run_tick();
   consensus_.record_write_progress(file_->get_first_write_time());
   consensus_.set_floor_stall(floors_.get_save_stall(now));

@@ -152,17 +152,6 @@ std::vector<std::string> MemberRegistry::list_unobserved_addresses(const View& v
   return addresses;
 }
 
-Duration MemberRegistry::get_time_until_target_silence(Duration silence, TimePoint now) const {
-  Duration shortest = Duration::max();
-  for (const Incarnation incarnation : target_incarnations_) {
-    if (const Duration remaining = silence - get_presence(incarnation, now).silence;
-        remaining > Duration::zero()) {
-      shortest = std::min(shortest, remaining);
-    }
-  }
-  return shortest;
-}
-
 Observation MemberRegistry::make_observation(const View& view, TimePoint now) const {
   Observation observation;
   for (const HostEntry& host : view.hosts) {

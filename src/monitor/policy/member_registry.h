@@ -74,8 +74,6 @@ class MemberRegistry {
   bool is_recent(const MemberRecord& record, TimePoint now) const;
   // Returns the addresses of the hosts and targets in `view` that send this monitor no heartbeats.
   std::vector<std::string> list_unobserved_addresses(const View& view, TimePoint now) const;
-  // Returns when the next target will have been silent for `silence`, unless it is heard.
-  Duration get_time_until_target_silence(Duration silence, TimePoint now) const;
   // Fills in the presence of hosts and targets only.
   Observation make_observation(const View& view, TimePoint now) const;
 

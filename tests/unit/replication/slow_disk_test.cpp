@@ -166,20 +166,6 @@ TEST_P(SlowDisk, RejoinsOnceItsPeerIsSlowToo) {
 
 INSTANTIATE_TEST_SUITE_P(, SlowDisk, testing::Values(0, 1));
 
-// The parameter shifts the pause against the heartbeats and the monitors' ticks.
-class SilentTarget : public testing::TestWithParam<int> {};
-
-TEST_P(SilentTarget, IsExcludedAsSoonAsItsTimeoutExpires) {
-  TestCluster cluster({.seed = static_cast<uint64_t>(GetParam()), .workload = {.interval = 10ms}});
-  cluster.run_for(2s + GetParam() * 7ms);
-  cluster.get_process(0).pause_process();
-  const auto is_alone = [](const ShardEntry& entry) { return entry.in_sync.size() == 1; };
-  cluster.run_for(Settings().target_timeout + 15ms);
-  EXPECT_TRUE(std::ranges::all_of(cluster.get_view().shards, is_alone)) << cluster.describe_state();
-}
-
-INSTANTIATE_TEST_SUITE_P(, SilentTarget, testing::Range(0, 16));
-
 TEST(SlowDisks, OfBothTargetsExcludeNeither) {
   TestCluster cluster({.store_size = 64 * mebibyte, .workload = {.interval = 40ms}});
   const std::vector<uint64_t> revisions = cluster.get_revisions();
