@@ -20,6 +20,11 @@ constexpr Duration max_iteration_delay = 5ms;
 // Waiting would save no message, and only delay the next flush (journal/fleet-variants.md).
 constexpr uint32_t large_write_block_count = 16;
 
+// A fair share can be so low that a flush would outlast the guest's timeout, which is usually 30 s.
+constexpr Duration flush_overdue_time = 10s;
+// It gets a higher rate only below this many blocks in flight, because all disks may be overdue.
+constexpr uint64_t max_overdue_block_count = 16;
+
 using BlockBatch = boost::container::static_vector<CachedBlock*, blocks_per_extent>;
 
 // Returns the blocks at the front of `list` that one write may carry.
@@ -48,6 +53,11 @@ uint64_t GroupWrites::send_blocks(uint64_t max_block_count) {
 
 bool GroupWrites::has_due_blocks() const {
   return dirty_count_ > 0 && pipeline_.is_due(dirty_blocks_.front());
+}
+
+bool GroupWrites::is_overdue() const {
+  return !flushes_.empty() && pipeline_.sent_.get_block_count() < max_overdue_block_count &&
+         pipeline_.loop_.get_time() - flushes_.front().start_time >= flush_overdue_time;
 }
 
 WritePipeline::WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& sender,
@@ -150,7 +160,7 @@ void WritePipeline::flush(GroupWrites& group, Callback<> done) {
     return;
   }
   group.due_serial_ = dirty_serial_;
-  group.flushes_.push_back({dirty_serial_, std::move(done)});
+  group.flushes_.push_back({dirty_serial_, loop_.get_time(), std::move(done)});
   scheduler_.activate_flow(group);
   scheduler_.serve_flows();
 }
@@ -253,7 +263,8 @@ void WritePipeline::update_rate(const CommitNotice& notice) {
 void WritePipeline::resend_writes() {
   sent_.resend_writes();
   if (credit_ != nullptr) {
-    transit_rate_.emplace(transit_start_delay, transit_queue_delay);
+    transit_rate_.emplace(transit_start_delay, transit_queue_delay,
+                          RateController::max_block_interval);
   }
 }
 

@@ -38,12 +38,14 @@ class GroupWrites final : FairScheduler::Flow {
   // A flush that has not yet sent every block that became dirty up to `dirty_serial`.
   struct Flush {
     uint64_t dirty_serial = 0;
+    TimePoint start_time;
     Callback<> done;
   };
 
   bool is_window_open() const override;
   uint64_t send_blocks(uint64_t max_block_count) override;
   bool has_due_blocks() const override;
+  bool is_overdue() const override;
 
   WritePipeline& pipeline_;
   GroupWrites* journal_;

@@ -43,20 +43,33 @@ void BacklogController::record_delay(TimePoint now, Duration delay, Duration bat
   delay = std::max<Duration>(delay, 1us);
   min_delay_ = std::min(min_delay_, delay);
   base_delay_ = std::min(base_delay_, delay);
-  round_min_delay_ = std::min(round_min_delay_, std::max(delay - batching_delay, base_delay_));
+  if (const std::optional<Duration> round_delay =
+          advance_round(now, std::max(delay - batching_delay, base_delay_))) {
+    update_base_delay(now, *round_delay);
+  }
+}
+
+void BacklogController::record_queue(TimePoint now, Duration delay, double queue_fill) {
+  base_delay_ = std::min(base_delay_, delay);
+  const auto queue_delay = std::chrono::duration_cast<Duration>(get_target_delay() * queue_fill);
+  advance_round(now, std::max<Duration>(std::min(delay, queue_delay), 1us));
+}
+
+std::optional<Duration> BacklogController::advance_round(TimePoint now, Duration delay) {
+  round_min_delay_ = std::min(round_min_delay_, delay);
   if (now - round_start_time_ < get_target_delay() / 2) {
-    return;
+    return std::nullopt;
   }
   const Duration round_delay = std::exchange(round_min_delay_, Duration::max());
   update_window(now, round_delay);
-  update_base_delay(now, round_delay);
   round_start_time_ = now;
   previous_delay_ = round_delay;
   // Dividing the delay by the window raises the rate as soon as the queue shrinks.
   const auto interval =
       std::chrono::duration_cast<Duration>(std::max(round_delay, get_target_delay() / 2) / window_);
-  block_interval_ = window_ == max_window ? BlockInterval{}
-                                          : std::min(interval, RateController::max_block_interval);
+  block_interval_ =
+      window_ == max_window ? BlockInterval{} : std::min(interval, max_block_interval_);
+  return round_delay;
 }
 
 // The latency of a slow path also varies more.
@@ -67,7 +80,7 @@ Duration BacklogController::get_target_delay() const {
 // A smaller window would grant the same minimum rate, and only delay the recovery.
 double BacklogController::get_min_window() const {
   const std::chrono::duration<double> target = get_target_delay();
-  return std::min(target / RateController::max_block_interval, max_window / 2);
+  return std::min(target / max_block_interval_, max_window / 2);
 }
 
 void BacklogController::update_window(TimePoint now, Duration delay) {

@@ -13,14 +13,20 @@ namespace fencevol {
 
 class BacklogController {
  public:
-  // Both are in addition to the delay of the unloaded path. A standing queue of `start_delay`
-  // starts a limit, which then keeps one of `queue_delay`.
-  BacklogController(Duration start_delay, Duration queue_delay)
-      : start_delay_(start_delay), queue_delay_(queue_delay) {}
+  // Both delays are in addition to that of the unloaded path. A standing queue of `start_delay`
+  // starts a limit, which then keeps one of `queue_delay`. No sender is granted a lower rate than
+  // `max_block_interval`.
+  BacklogController(Duration start_delay, Duration queue_delay, BlockInterval max_block_interval)
+      : start_delay_(start_delay),
+        queue_delay_(queue_delay),
+        max_block_interval_(max_block_interval) {}
 
   // A request has completed at `now`, and spent `delay` on the path. Up to `batching_delay` of it
   // is the wait for a batch, which does not count as a queue.
   void record_delay(TimePoint now, Duration delay, Duration batching_delay = {});
+  // Replaces record_delay() for a caller that sees the queue, and so can tell it from latency.
+  // `queue_fill` is the queue's length divided by the length that keeps the device busy.
+  void record_queue(TimePoint now, Duration delay, double queue_fill);
   BlockInterval get_block_interval() const { return block_interval_; }
 
  private:
@@ -29,12 +35,15 @@ class BacklogController {
 
   Duration get_target_delay() const;
   double get_min_window() const;
+  // Returns the lowest delay of the round, if `delay` has ended one.
+  std::optional<Duration> advance_round(TimePoint now, Duration delay);
   void update_window(TimePoint now, Duration delay);
   void increase_window(double ratio);
   void update_base_delay(TimePoint now, Duration delay);
 
   const Duration start_delay_;
   const Duration queue_delay_;
+  const BlockInterval max_block_interval_;
   double window_ = max_window;
   BlockInterval block_interval_{};
   Duration min_delay_ = 1h;   // Of all requests.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/counters.h"
 
 namespace fencevol {
@@ -9,6 +10,11 @@ namespace {
 
 // A limited flow waits for the blocks of this time, to save messages.
 constexpr Duration min_turn_interval = RateController::max_block_interval;
+// A flow may send the blocks of this time at once. With a fixed burst, a low rate would take effect
+// only after seconds, and thousands of flows would fill the receiver's queue meanwhile.
+constexpr Duration burst_time = 250ms;
+constexpr int64_t min_burst_block_count = 16;
+constexpr int64_t max_burst_block_count = 128;
 
 }  // namespace
 
@@ -17,7 +23,7 @@ FairScheduler::FairScheduler(EventLoop& loop)
 
 void FairScheduler::activate_flow(Flow& flow) {
   if (!flow.is_linked() && flow.has_due_blocks()) {
-    flow.tag_ = std::max(flow.tag_, virtual_time_ - burst_block_count);
+    flow.tag_ = std::max(flow.tag_, virtual_time_ - get_burst_block_count());
     waiting_flows_.insert(flow);
   }
 }
@@ -42,7 +48,7 @@ void FairScheduler::set_block_interval(BlockInterval interval) {
   advance_virtual_time();
   if (block_interval_ == 0ns) {
     advance_time_ = loop_.get_time();
-    virtual_time_ += burst_block_count;
+    virtual_time_ += max_burst_block_count;
   }
   block_interval_ = interval;
 }
@@ -53,6 +59,12 @@ void FairScheduler::advance_virtual_time() {
     virtual_time_ += block_count;
     advance_time_ += block_count * block_interval_;
   }
+}
+
+int64_t FairScheduler::get_burst_block_count() const {
+  return block_interval_ == 0ns ? max_burst_block_count
+                                : std::clamp(burst_time / block_interval_, min_burst_block_count,
+                                             max_burst_block_count);
 }
 
 int64_t FairScheduler::get_min_turn_block_count() const {
@@ -82,9 +94,14 @@ void FairScheduler::serve_flow(Flow& flow) {
     flow.tag_ = virtual_time_;
     return;
   }
-  flow.tag_ = std::max(flow.tag_, virtual_time_ - burst_block_count);
-  flow.tag_ += static_cast<int64_t>(
-      flow.send_blocks(std::min(virtual_time_ - flow.tag_, max_turn_block_count)));
+  flow.tag_ = std::max(flow.tag_, virtual_time_ - get_burst_block_count());
+  const uint64_t blocks_per_tag =
+      flow.is_overdue()
+          ? divide_round_up(block_interval_.count(), RateController::max_block_interval.count())
+          : 1;
+  const uint64_t block_count = flow.send_blocks(
+      std::min<uint64_t>((virtual_time_ - flow.tag_) * blocks_per_tag, max_turn_block_count));
+  flow.tag_ += static_cast<int64_t>(divide_round_up(block_count, blocks_per_tag));
 }
 
 }  // namespace fencevol

@@ -23,6 +23,8 @@ class FairScheduler {
     // Sends up to `max_block_count` blocks, and returns how many. It does not call the scheduler.
     virtual uint64_t send_blocks(uint64_t max_block_count) = 0;
     virtual bool has_due_blocks() const = 0;
+    // An overdue flow may send at least one block in each RateController::max_block_interval.
+    virtual bool is_overdue() const = 0;
 
    protected:
     ~Flow() = default;
@@ -35,7 +37,6 @@ class FairScheduler {
 
   // A flow of another disk waits behind at most this much in the connection and in the store.
   static constexpr int64_t max_turn_block_count = 64;
-  static constexpr int64_t burst_block_count = 128;
 
   explicit FairScheduler(EventLoop& loop);
 
@@ -51,6 +52,7 @@ class FairScheduler {
   };
 
   void advance_virtual_time();
+  int64_t get_burst_block_count() const;
   int64_t get_min_turn_block_count() const;
   // Returns false if the flow must wait.
   bool may_serve_flow(const Flow& flow);

@@ -15,6 +15,11 @@ namespace {
 constexpr Duration commit_queue_delay = 20ms;
 // A disk that carries its load in shorter commits than this is not overloaded.
 constexpr Duration commit_start_delay = 40ms;
+// A log writes one batch of up to 1 MiB at a time, so a shorter queue than this leaves its batches
+// small. However long those take, that is the latency of the disk, which no limit lowers.
+constexpr double min_queue_block_count = 256;
+// The lowest rate must be below the share of each disk when all of them overload the log.
+constexpr BlockInterval max_block_interval = 250ms;
 // The fixed cost of a record is small beside that of this many blocks.
 constexpr size_t max_batch_block_count = 16;
 
@@ -27,7 +32,7 @@ CachedIo::CachedIo(EventLoop& loop, PrimaryLog& log, const LockMaster& locks, Sp
       locks_(locks),
       space_(space),
       sender_(sender),
-      rate_(commit_start_delay, commit_queue_delay),
+      rate_(commit_start_delay, commit_queue_delay, max_block_interval),
       batch_timer_(loop.create_timer([this] { append_batch(); })) {}
 
 Status CachedIo::handle_read(HostId host, const ReadRequest& request) {
@@ -153,8 +158,10 @@ void CachedIo::on_commit() {
     newest_write = write->is_duplicate ? newest_write : &*write;
   }
   if (space_ != nullptr && newest_write != nullptr) {
-    rate_.record_delay(now, now - newest_write->arrival_time);
+    rate_.record_queue(now, now - newest_write->arrival_time,
+                       static_cast<double>(pending_block_count_) / min_queue_block_count);
   }
+  pending_block_count_ -= block_count;
   CommitNotice notice{
       .position = position,
       .block_interval = std::max(rate_.get_block_interval(), log_.get_block_interval())};
@@ -205,6 +212,7 @@ Status CachedIo::append_record(HostIdentity host, uint64_t sequence, RecordBody 
   if (space_ != nullptr) {
     space_->spend_credit(host.host, block_count);
   }
+  pending_block_count_ += block_count;
   pending_writes_.push_back({is_batched ? UINT64_MAX : log_.get_state().position.lsn, host.host,
                              session_numbers_[host.host], sequence, block_count, loop_.get_time(),
                              is_duplicate});

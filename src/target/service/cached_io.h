@@ -67,6 +67,7 @@ class CachedIo {
   boost::unordered_flat_map<HostId, uint64_t> session_numbers_;
   boost::unordered_flat_map<HostId, uint64_t> pending_read_counts_;  // Of all sessions.
   std::deque<PendingWrite> pending_writes_;
+  uint64_t pending_block_count_ = 0;
   std::set<BlockIndex> abandoned_blocks_;
   Batch open_batch_;
   bool is_paused_ = false;

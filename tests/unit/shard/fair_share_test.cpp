@@ -251,6 +251,63 @@ TEST_F(BusyThread, TheLimitEndsAfterAnOverloadAlthoughIterationsStayLong) {
   EXPECT_LT(get_p99(0), 1.5 * get_p99(busy_disk_count));
 }
 
+// The main job at half its rate, on a disk that is shared by all logs.
+class SevereOverload : public WorkConservation {
+ protected:
+  static constexpr int64_t quiet_block_rate = 5250;
+
+  SevereOverload() { mean_jitter = 1ms; }
+
+  void add_half_fleet() {
+    for (size_t index = 0; index < 400; ++index) {
+      add_disk(index % host_count, index < busy_disk_count ? 875 : 13.25, 4);
+    }
+  }
+};
+
+// The share of each busy disk is about 100 blocks per second.
+TEST_F(SevereOverload, QuietDisksDoNotWaitWhileTheDiskCanCarryThem) {
+  add_half_fleet();
+  simulator.run_for(500ms);
+  disk_rate = quiet_block_rate + 750;
+  measure(3s, 8s);
+  EXPECT_GT(get_total_rate(), 0.9 * disk_rate);
+  EXPECT_LT(get_p99(busy_disk_count), 250);
+  for (size_t index = 0; index < busy_disk_count; ++index) {
+    EXPECT_GT(get_rate(disks[index]), 50);
+  }
+}
+
+// Direct writes, recalls and metadata have no rate, and wait for the whole queue of the log.
+TEST_F(SevereOverload, TheQueueStaysAtTheHostsIfEvenTheQuietDisksOverloadTheDisk) {
+  add_half_fleet();
+  simulator.run_for(500ms);
+  disk_rate = quiet_block_rate * 6 / 10;
+  measure(10s, 5s);
+  EXPECT_GT(get_total_rate(), 0.9 * disk_rate);
+  EXPECT_LT(get_data_log().count_uncommitted_bytes() / block_size, disk_rate / 2);
+  for (const Disk& disk : disks) {
+    EXPECT_GT(disk.saved_block_count, 0);
+  }
+  disk_rate = 250'000;
+  measure(2s, 1s);
+  EXPECT_LT(get_p99(0), 20);
+}
+
+// At its fair share of about 8 blocks per second, this flush would take two minutes.
+TEST_F(SevereOverload, ALargeFlushEndsWithinTheTimeoutOfAGuest) {
+  add_half_fleet();
+  disk_rate = quiet_block_rate * 6 / 10;
+  simulator.run_for(5s);
+  Disk& disk = add_disk(0, 0, blocks_per_extent);
+  disk.pending_count = max_pending_count - 4;
+  for (int index = 0; index < 4; ++index) {
+    hosts[0].loop->post([&] { save_blocks(disk); });
+  }
+  simulator.run_for(25s);
+  EXPECT_GE(disk.saved_block_count, 4 * blocks_per_extent);
+}
+
 TEST_F(FairShare, OnlyTheBusiestDisksWaitForAnOverloadedDisk) {
   disk_rate = 15'000;
   add_fleet();
