@@ -9,7 +9,7 @@ namespace fencevol {
 SegmentPool::SegmentPool(const StoreLayout& layout)
     : layout_(layout),
       is_claimed_(layout.segment_count),
-      is_prewritten_(layout.segment_count),
+      filled_block_counts_(layout.segment_count),
       victim_scores_(layout.group_count) {}
 
 bool SegmentPool::claim_segment(SegmentIndex segment, SegmentUse use) {
@@ -60,6 +60,26 @@ std::vector<SegmentIndex> SegmentPool::allocate_segments(SegmentUse use, uint32_
   return segments;
 }
 
+std::optional<SegmentIndex> SegmentPool::allocate_raw_segment() {
+  const std::lock_guard lock(mutex_);
+  std::vector<SegmentIndex>& stack = raw_segments_.empty() ? unwritten_segments_ : raw_segments_;
+  // While space is not short, one segment less causes no deficit.
+  if (stack.empty() || is_space_short_ ||
+      count_prewritten_segments() > layout_.get_prewritten_segment_count()) {
+    return std::nullopt;
+  }
+  const SegmentIndex segment = stack.back();
+  stack.pop_back();
+  ++clock_;
+  update_deficit();
+  return segment;
+}
+
+void SegmentPool::record_filled_blocks(SegmentIndex segment, uint32_t block_count) {
+  const std::lock_guard lock(mutex_);
+  filled_block_counts_[segment] = std::max(filled_block_counts_[segment], block_count);
+}
+
 void SegmentPool::release_segments(std::span<const SegmentIndex> segments, SegmentUse use) {
   if (segments.empty()) {
     return;
@@ -68,7 +88,8 @@ void SegmentPool::release_segments(std::span<const SegmentIndex> segments, Segme
     const std::lock_guard lock(mutex_);
     auto& stack = use == SegmentUse::compaction ? old_segments_ : young_segments_;
     for (const SegmentIndex segment : segments) {
-      (is_prewritten_[segment] ? stack : raw_segments_).push_back(segment);
+      (filled_block_counts_[segment] == layout_.segment_block_count ? stack : raw_segments_)
+          .push_back(segment);
     }
     checkpoint_segment_count_ -= use == SegmentUse::checkpoint ? segments.size() : 0;
     update_deficit();
@@ -115,7 +136,8 @@ std::vector<SegmentPool::RawSegment> SegmentPool::begin_prewrite(uint32_t max_co
   std::vector<RawSegment> segments;
   const auto take_from = [&](std::vector<SegmentIndex>& stack, uint32_t count) {
     for (; segments.size() < count && !stack.empty(); stack.pop_back()) {
-      segments.push_back({stack.back(), &stack == &unwritten_segments_});
+      segments.push_back(
+          {stack.back(), &stack == &unwritten_segments_, filled_block_counts_[stack.back()]});
     }
   };
   take_from(raw_segments_, missing_count);
@@ -130,7 +152,7 @@ void SegmentPool::finish_prewrite(std::span<const RawSegment> segments, SegmentU
     const std::lock_guard lock(mutex_);
     auto& stack = use == SegmentUse::compaction ? old_segments_ : young_segments_;
     for (const RawSegment& segment : segments) {
-      is_prewritten_[segment.index] = true;
+      filled_block_counts_[segment.index] = layout_.segment_block_count;
       stack.insert(stack.begin(), segment.index);  // A new store is used in ascending order.
     }
     prewriting_count_ -= segments.size();

@@ -21,7 +21,8 @@ class SegmentPool {
   // A free segment that may have sectors of zeros, so that the log cannot use it (I17).
   struct RawSegment {
     SegmentIndex index = 0;
-    bool is_unwritten = false;  // See File::find_unwritten_offset().
+    bool is_unwritten = false;        // See File::find_unwritten_offset().
+    uint32_t filled_block_count = 0;  // At its start, which the log has written.
   };
 
   explicit SegmentPool(const StoreLayout& layout);
@@ -36,6 +37,11 @@ class SegmentPool {
 
   // Returns `count` segments, or none. The log gets only prewritten ones.
   std::vector<SegmentIndex> allocate_segments(SegmentUse use, uint32_t count);
+  // Returns a segment for the log that may have zeros, if taking a prewritten one would cause a
+  // prewrite.
+  std::optional<SegmentIndex> allocate_raw_segment();
+  // The log has written the first `block_count` blocks of such a segment.
+  void record_filled_blocks(SegmentIndex segment, uint32_t block_count);
   // The segments are preferably allocated for the same generation as `use` again, so that young
   // data stays in one small part of the disk.
   void release_segments(std::span<const SegmentIndex> segments, SegmentUse use);
@@ -86,7 +92,7 @@ class SegmentPool {
 
   mutable std::mutex mutex_;
   std::vector<bool> is_claimed_;
-  std::vector<bool> is_prewritten_;
+  std::vector<uint32_t> filled_block_counts_;  // The blocks without zeros at each segment's start.
   // Stacks of free segments. The prewritten ones are divided by what they held last.
   std::vector<SegmentIndex> young_segments_;
   std::vector<SegmentIndex> old_segments_;

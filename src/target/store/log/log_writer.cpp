@@ -12,6 +12,10 @@ namespace {
 constexpr uint32_t max_shared_block_count = 252;
 constexpr size_t max_shared_metadata_size = 48 * kibibyte;
 constexpr Duration idle_mark_delay = 20ms;
+// A batch of this size shows that the bandwidth of the disk matters more than a second sync.
+constexpr uint32_t min_raw_batch_block_count = 128;
+// An acknowledgement can wait for the fill of a raw segment, so larger ones are always prewritten.
+constexpr uint32_t max_raw_segment_block_count = 4096;
 // One step of the copy to the cache, about 5 us.
 constexpr uint32_t cache_slice_block_count = 16;
 
@@ -176,6 +180,9 @@ void LogWriter::write_next_batch() {
   if (!are_writes_enabled_ || !assign_batch_position(batch)) {
     increment_counter<"store.log_waits_for_space">();
     context_.reduce_reserve_if_overcommitted();
+    if (raw_start_ != no_location) {
+      fill_raw_blocks([this] { write_next_batch(); });
+    }
     return;
   }
   handler_.fill_commit_marks(batch.metadata.marks);
@@ -185,15 +192,25 @@ void LogWriter::write_next_batch() {
   const StoreLayout& layout = context_.layout;
   const uint32_t header_index = encode_batch(batch);
   const uint32_t copy_count = is_segment_start(layout, batch.placement.start) ? 1 : 0;
-  MutableByteView bytes =
+  const MutableByteView bytes =
       get_blocks(batch.buffer.memory, header_index - copy_count,
                  copy_count + batch.header.get_block_count() + batch.marker_block_count);
   context_.statistics.log_bytes += bytes.size();
+  if (batch.is_segment_raw || raw_start_ != no_location) {
+    write_batch_in_steps(batch.placement.start - copy_count, bytes);
+  } else {
+    write_batch(batch.placement.start - copy_count, bytes);
+  }
+  cache_next_blocks_when_idle();
+}
+
+void LogWriter::write_batch(Location location, MutableByteView bytes) {
+  const Batch& batch = batches_.front();
+  const StoreLayout& layout = context_.layout;
   if (cursor_.location != no_location && cursor_.location != batch.placement.start) {
     context_.statistics.log_bytes += marker_buffer_.get_bytes().size();
     write_range(cursor_.location, encode_cursor_marker(layout.get_segment(batch.placement.start)));
   }
-  Location location = batch.placement.start - copy_count;
   for (const SegmentIndex continuation : batch.placement.continuations) {
     const size_t size = size_t{layout.segment_block_count} * block_size;
     write_range(location, bytes.first(size));
@@ -201,7 +218,41 @@ void LogWriter::write_next_batch() {
     location = layout.get_start(continuation);
   }
   write_range(location, bytes);
-  cache_next_blocks_when_idle();
+}
+
+void LogWriter::write_batch_in_steps(Location location, MutableByteView bytes) {
+  increment_counter<"store.raw_batch">();
+  const Batch& batch = batches_.front();
+  const Location body_start = batch.placement.start + 1;
+  const MutableByteView header = bytes.first(size_t{body_start - location} * block_size);
+  const Location end = location + bytes.size() / block_size;
+  raw_start_ =
+      batch.is_segment_raw && end % context_.layout.segment_block_count != 0 ? end : no_location;
+  if (batch.is_segment_raw) {
+    context_.pool.record_filled_blocks(
+        context_.layout.get_segment(location),
+        end - context_.layout.get_start(context_.layout.get_segment(location)));
+  }
+  write_step(body_start, bytes.subspan(header.size()), [this, location, header] {
+    // Recovery can do without a damaged end marker only if no zeros follow it.
+    if (raw_start_ != no_location && batches_.size() == 1) {
+      fill_raw_blocks([this, location, header] { write_batch(location, header); });
+    } else {
+      write_batch(location, header);
+    }
+  });
+}
+
+void LogWriter::fill_raw_blocks(Callback<> done) {
+  const Location location = std::exchange(raw_start_, no_location);
+  AlignedBuffer buffer(size_t{context_.layout.count_remaining_blocks(location)} * block_size);
+  const MutableByteView zeros = buffer.get_bytes();
+  std::ranges::fill(zeros, 0);  // The file stores the pattern for them.
+  context_.statistics.log_bytes += zeros.size();
+  context_.pool.record_filled_blocks(context_.layout.get_segment(location),
+                                     context_.layout.segment_block_count);
+  write_step(location, zeros,
+             [buffer = std::move(buffer), done = std::move(done)]() mutable { done(); });
 }
 
 // The copy to the cache uses the time of the write, so that it delays no acknowledgement.
@@ -245,6 +296,7 @@ bool LogWriter::assign_batch_position(Batch& batch) {
   if (cursor_.location != no_location && !is_cursor_in_continuation_ &&
       count_blocks() <= layout.count_blocks_before_summary(cursor_.location)) {
     batch.placement = {cursor_.location};
+    batch.is_segment_raw = raw_start_ != no_location;
     return true;
   }
   while (1 + count_blocks() > (1 + header.continuation_count) * layout.segment_block_count) {
@@ -252,8 +304,18 @@ bool LogWriter::assign_batch_position(Batch& batch) {
   }
   FENCEVOL_CHECK(batch_header_size + header.continuation_count * sizeof(SegmentIndex) <= block_size,
                  "metadata_size={}", header.metadata_size);
+  if (header.continuation_count > 0 && raw_start_ != no_location) {
+    return false;  // Such a batch is written in one step, so the open segment is filled first.
+  }
+  const bool may_use_raw_segment = header.data_block_count >= min_raw_batch_block_count &&
+                                   header.continuation_count == 0 &&
+                                   layout.segment_block_count <= max_raw_segment_block_count;
+  const std::optional<SegmentIndex> raw_segment =
+      may_use_raw_segment ? context_.pool.allocate_raw_segment() : std::nullopt;
+  batch.is_segment_raw = raw_segment.has_value();
   const std::vector<SegmentIndex> segments =
-      context_.pool.allocate_segments(SegmentUse::log, 1 + header.continuation_count);
+      raw_segment ? std::vector{*raw_segment}
+                  : context_.pool.allocate_segments(SegmentUse::log, 1 + header.continuation_count);
   if (segments.empty()) {
     return false;
   }
@@ -356,6 +418,15 @@ void LogWriter::advance_cursor(const Batch& batch) {
       close_segment(continuation, false);
     }
   }
+}
+
+void LogWriter::write_step(Location location, MutableByteView data, Callback<> done) {
+  ++active_write_count_;
+  context_.file->write(location, data, WriteMode::durable,
+                       [this, done = std::move(done)]() mutable {
+                         --active_write_count_;
+                         done();
+                       });
 }
 
 void LogWriter::write_range(Location location, MutableByteView data) {

@@ -22,6 +22,12 @@ class LogWriterHandler {
 
 // A batch is written only after its predecessor is durable. Only the last batch can therefore be
 // torn, and any batch proves that those before it were durable (I17).
+//
+// A torn write must leave no zeros, so the log normally uses prewritten segments. That doubles the
+// writes of a new store, so a large batch may start a raw segment instead. Each batch in it, and
+// the one that leaves it, is then written in two steps: its body, and then its header. The previous
+// end marker thus proves the end of the log until the batch is complete. The rest of that segment
+// is filled if the log becomes idle there (journal/disk-overload.md).
 class LogWriter {
  public:
   LogWriter(GroupContext& context, LogWriterHandler& handler);
@@ -59,6 +65,7 @@ class LogWriter {
     BatchMetadata metadata;
     Bytes previous_parity;  // An encoded BatchParity.
     BatchPlacement placement;
+    bool is_segment_raw = false;
     uint32_t marker_block_count = 0;  // With both parities.
     uint32_t cached_block_count = 0;
     std::vector<Callback<>> waiters;
@@ -68,6 +75,11 @@ class LogWriter {
   Task<bool> try_mark_end();
   void write_next_batch();
   bool assign_batch_position(Batch& batch);
+  // Writes `bytes` of the first batch, and the marker that names its segment if that is a new one.
+  void write_batch(Location location, MutableByteView bytes);
+  void write_batch_in_steps(Location location, MutableByteView bytes);
+  // Fills the open segment from `raw_start_` on.
+  void fill_raw_blocks(Callback<> done);
   // Returns an end marker for the cursor, without a parity, and with its copy if it names a
   // segment. Valid until the next call.
   MutableByteView encode_cursor_marker(SegmentIndex next_segment);
@@ -78,6 +90,8 @@ class LogWriter {
   void encode_batch_end(Batch& batch) const;
   // Closes the segments that the durable `batch` has left or filled.
   void advance_cursor(const Batch& batch);
+  // Counts as a write of the first batch, but calls `done` instead of finishing it.
+  void write_step(Location location, MutableByteView data, Callback<> done);
   void write_range(Location location, MutableByteView data);
   void cache_next_blocks_when_idle();
   void cache_next_blocks();
@@ -92,6 +106,7 @@ class LogWriter {
   LogCursor cursor_;  // Its segment is open.
   // A continuation segment has no header by which recovery could find later batches in it.
   bool is_cursor_in_continuation_ = false;
+  Location raw_start_ = no_location;       // From here on, the open segment may have zeros.
   uint32_t segment_data_block_count_ = 0;  // In the open segment.
   Bytes last_parity_;  // Of the last batch that was written, until the next one takes it.
   std::deque<Batch> batches_;

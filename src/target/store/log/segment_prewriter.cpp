@@ -68,9 +68,9 @@ Task<> SegmentPrewriter::prewrite_segments() {
 }
 
 Task<Status> SegmentPrewriter::prewrite_segment(SegmentPool::RawSegment segment) {
-  bool has_zeros = segment.is_unwritten;
+  bool has_zeros = segment.is_unwritten || segment.filled_block_count > 0;
   const uint32_t piece_count = layout_.segment_block_count / piece_block_count_;
-  for (uint32_t first = 0; first < piece_count;) {
+  for (uint32_t first = segment.filled_block_count / piece_block_count_; first < piece_count;) {
     const TimePoint start_time = loop_.get_time();
     const uint32_t count = std::min(is_urgent() ? urgent_piece_count : 1, piece_count - first);
     const auto prewrite_at = [&](uint64_t index) {
