@@ -94,6 +94,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [target-data-path](target-data-path.md): A target's profile, inline I/O, more threads, and log writes in flight
 - [cipher](cipher.md): A faster AES-GCM through an OpenSSL provider
 - [compiler-optimization](compiler-optimization.md): Profile-guided and link-time optimization, which gain 4% or less
+- [disk-overload](disk-overload.md): The fleet on a disk that cannot carry it: the queue, and the writes of a new store
 - [early-write-back](early-write-back.md): Starting a flush before it is requested
 - [scale](scale.md): Operations outside the main job, large stores and many hosts
 - [separate-machines](separate-machines.md): The fleet job over a slow network, and a false exclusion there

@@ -22,7 +22,7 @@ constexpr uint32_t large_write_block_count = 16;
 
 // A fair share can be so low that a flush would outlast the guest's timeout, which is usually 30 s.
 constexpr Duration flush_overdue_time = 10s;
-// It gets a higher rate only below this many blocks in flight, because all disks may be overdue.
+// That time doubles from this many blocks in flight, because all disks may become overdue together.
 constexpr uint64_t max_overdue_block_count = 16;
 
 using BlockBatch = boost::container::static_vector<CachedBlock*, blocks_per_extent>;
@@ -56,8 +56,9 @@ bool GroupWrites::has_due_blocks() const {
 }
 
 bool GroupWrites::is_overdue() const {
-  return !flushes_.empty() && pipeline_.sent_.get_block_count() < max_overdue_block_count &&
-         pipeline_.loop_.get_time() - flushes_.front().start_time >= flush_overdue_time;
+  const bool is_queue_short = pipeline_.sent_.get_block_count() < max_overdue_block_count;
+  return !flushes_.empty() && pipeline_.loop_.get_time() - flushes_.front().start_time >=
+                                  (is_queue_short ? 1 : 2) * flush_overdue_time;
 }
 
 WritePipeline::WritePipeline(EventLoop& loop, ShardId shard, PrimarySender& sender,
