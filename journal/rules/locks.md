@@ -139,11 +139,12 @@ at a target's disk ([K690](../../docs/known-issues.md)). A load that can be carr
 
 | Step | Behaviour |
 |---|---|
-| Grant | Each commit notice of a data shard grants a rate, which is the same for every disk. There is no limit until every commit of 300 ms has taken over twice the unloaded delay plus 40 ms. The primary then adjusts the rate so that its shortest commits take twice that delay plus 20 ms. Below that the limit rises until it ends. The lowest grant is 1 MB/s. |
-| Link | A host derives a second rate in the same way from the rest of the round trip, with 10 and 1.5 ms, and uses the lower one. |
-| Turns | A disk sends up to 256 KiB in a turn, and may exceed the rate by a burst of 512 KiB. The disk that has used the least goes first. |
+| Grant | Each commit notice of a data shard grants a rate, which is the same for every disk. There is no limit until every commit of 300 ms has taken over twice the unloaded delay plus 40 ms. The primary then adjusts the rate so that its shortest commits take twice that delay plus 20 ms. Below that the limit rises until it ends. A queue of less than 1 MiB counts as short, whatever its delay. The lowest grant is 4 blocks per second. |
+| Link | A host derives a second rate in the same way from the rest of the round trip, with 10 and 1.5 ms, and at least 1 MB/s. It uses the lower one. |
+| Turns | A disk sends up to 256 KiB in a turn, and may exceed the rate by a burst of 250 ms, between 64 and 512 KiB. The disk that has used the least goes first. |
 | Window | A disk with writes in flight waits while its host has `host.writeback_window` in flight to the shard. Any other disk waits at twice that. |
-| Higher latency | A delay that the lowest grant has not reduced for 200 ms becomes the unloaded delay. A limit that lasts checks this again every 10 s. |
+| Overdue flush | A disk whose oldest flush has waited for 10 s gets at least 1 MB/s while its host has under 16 blocks in flight to the shard, and from 20 s on always. |
+| Higher latency | On a link, a delay that the lowest grant has not reduced for 200 ms becomes the unloaded delay. A limit that lasts checks this again every 10 s. |
 | No limit | Recalled blocks have a window of their own. The metadata shard, and so the journal, has no rate. Reads, trims and direct writes are not scheduled. |
 | Direct reads | A host has one request in flight for each range. Further reads of that range share the next one. |
 

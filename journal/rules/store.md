@@ -24,7 +24,8 @@ replica that has missed a dropped discard is copied in full.
 
 `format` allocates the file without writing it. The log uses only segments that have [no sector of zeros](#format), so the target
 keeps a few free segments ready: it reads each once, and fills it with a pattern if it has zeros. While it is idle, it also fills the
-unwritten segments of a file, at half speed. Data that reaches unfilled space is therefore written at half the disk's bandwidth.
+unwritten segments of a file, at half speed. Data that reaches unfilled space is therefore written at half the disk's bandwidth, unless
+its batches have at least 512 KiB and a segment at most 16 MiB. Those [use unfilled segments](../disk-overload.md#a-new-store-is-written-once).
 
 ## Devices and files
 
