@@ -106,6 +106,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [libvirt-hook](libvirt-hook.md): Carrying a token through libvirt's migrations and saved images
 - [local-cluster](local-cluster.md): Addresses and runtime directories of local clusters
 - [monitoring](monitoring.md): Metrics and the log limit
+- [openstack](openstack.md): The Cinder and Nova drivers: hot-plugs, and clones of volumes
 - [packaging](packaging.md): The package, and following the deployment guide
 
 ## Testing

@@ -16,6 +16,8 @@ install(PROGRAMS ${PROJECT_SOURCE_DIR}/scripts/demo TYPE BIN RENAME fencevol-dem
 install(PROGRAMS libvirt/fencevol-grow TYPE BIN)
 install(PROGRAMS fence_fencevol TYPE SBIN)
 install(PROGRAMS libvirt/libvirt-hook libvirt/resume-guests DESTINATION libexec/fencevol)
+# Nova loads a compute driver only from its own package `nova.virt`.
+install(DIRECTORY openstack/ DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 foreach(page ${manual_pages})
   string(REGEX REPLACE ".*\\.([0-9])\\.gz" "\\1" section ${page})
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man${section})

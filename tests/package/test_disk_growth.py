@@ -73,6 +73,16 @@ def run_growth(cluster, prefix, domain):
     return run_growth_command
 
 
+def test_known_size_needs_no_key(cluster, daemons, domain, run_growth):
+    start_domain(daemons[0], domain)
+    cluster.run_cli("disk", "resize", NAME, "--size", "32M")
+    (cluster.directory / "cluster.key").rename(cluster.scratch_directory / "moved.key")
+    result = run_growth(daemons[0], NAME, "vda", "--resized-to", 32 * MIB)
+    assert result.returncode == 0, result.stderr
+    assert read_guest_capacity(daemons[0]) == 32 * MIB
+    wait_for_writes(daemons[0])
+
+
 @pytest.mark.parametrize("has_iothread", [False, True])
 def test_disk_grows_and_the_guest_migrates(cluster, daemons, domain, run_growth, has_iothread):
     if has_iothread:

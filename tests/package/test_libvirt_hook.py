@@ -201,6 +201,28 @@ def test_saved_image_is_restored_only_until_its_disk_is_written(cluster, daemons
     assert read_counter(cluster) >= counter
 
 
+@pytest.mark.parametrize("operation", ["migrate", "restore"])
+def test_disk_with_the_token_in_its_export_name_is_attached(cluster, daemons, domain, operation):
+    """Nova's driver hot-plugs disks in that form."""
+    create_boot_disk(cluster)
+    first, second = daemons
+    start_domain(first, domain)
+    disk_name = cluster.create_disk()
+    token = cluster.run_cli("attach", "--host", first.host.name, "--token", NAME, disk_name).strip()
+    add_disk(domain, disk_name, "vdb")
+    disk = domain.findall("devices/disk")[-1]
+    disk.find("source").set("name", f"/{token}/{disk_name}")
+    first.run_virsh("attach-device", NAME, write_domain(first, disk))
+    if operation == "migrate":
+        migrate_domain(first, second)
+    else:
+        first.run_virsh("save", NAME, first.directory / "saved")
+        second.run_virsh("restore", first.directory / "saved")
+        wait_for_writes(second)
+    states = {entry["disk"]: entry["connected"] for entry in list_attachments(second)}
+    assert states == {NAME: True, disk_name: True}
+
+
 def test_migration_moves_a_plain_name_onto_a_token(cluster, daemons, domain):
     create_boot_disk(cluster)
     domain.find("devices/disk/source").set("name", NAME)
