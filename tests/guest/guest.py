@@ -44,8 +44,42 @@ def get_disk_options(host: Node, disk: str, reconnect_delay: float = GUEST_TIMEO
     ]
 
 
-class Guest:
-    """One QEMU process. Its shell is on a serial port, so it needs no network."""
+class GuestShell:
+    """A guest's shell. It is on a serial port, so it needs no network."""
+
+    def __init__(self, log_path: Path, connection: socket.socket) -> None:
+        self.log_path = log_path
+        self._shell = connection
+        connection.settimeout(GUEST_TIMEOUT)
+
+    def read_log(self) -> str:
+        """Returns the kernel's and QEMU's messages."""
+        return self.log_path.read_text(errors="replace")
+
+    def wait_for_boot(self) -> None:
+        self._receive_result()
+
+    def try_command(self, command: str) -> tuple[int, str]:
+        """Returns the exit status and the output of one line of shell."""
+        self._shell.sendall(f"{command}\n".encode())
+        return self._receive_result()
+
+    def run_command(self, command: str) -> str:
+        status, output = self.try_command(command)
+        assert status == 0, f"`{command}` exited with status {status}: {output[-8000:]}"
+        return output
+
+    def _receive_result(self) -> tuple[int, str]:
+        output = b""
+        while not (match := STATUS_PATTERN.search(output)):
+            part = self._shell.recv(65536)
+            assert part, f"QEMU exited after {output!r}: {self.read_log()[-4000:]}"
+            output += part
+        return int(match[1]), output[:match.start()].decode(errors="replace").strip()
+
+
+class Guest(GuestShell):
+    """One QEMU process."""
 
     def __init__(
         self,
@@ -55,8 +89,8 @@ class Guest:
         descriptors: Sequence[int],
         program: str,
     ) -> None:
-        self.log_path = log_path
-        self._shell, shell_peer = socket.socketpair()
+        shell, shell_peer = socket.socketpair()
+        super().__init__(log_path, shell)
         monitor, monitor_peer = socket.socketpair()
         # fmt: off
         command = [
@@ -81,35 +115,17 @@ class Guest:
                 stderr=log,
                 pass_fds=[shell_peer.fileno(), monitor_peer.fileno(), *descriptors],
             )
-        self._shell.settimeout(GUEST_TIMEOUT)
         monitor.settimeout(GUEST_TIMEOUT)
         with monitor:
             self._monitor = monitor.makefile("rw")
         assert self._monitor.readline(), f"QEMU exited: {self.read_log()}"
         self.run_monitor_command("qmp_capabilities")
 
-    def read_log(self) -> str:
-        """Returns the kernel's and QEMU's messages."""
-        return self.log_path.read_text(errors="replace")
-
     def kill_process(self) -> None:
         self.process.kill()
         self.process.wait()
         self._shell.close()
         self._monitor.close()
-
-    def wait_for_boot(self) -> None:
-        self._receive_result()
-
-    def try_command(self, command: str) -> tuple[int, str]:
-        """Returns the exit status and the output of one line of shell."""
-        self._shell.sendall(f"{command}\n".encode())
-        return self._receive_result()
-
-    def run_command(self, command: str) -> str:
-        status, output = self.try_command(command)
-        assert status == 0, f"`{command}` exited with status {status}: {output[-8000:]}"
-        return output
 
     def run_monitor_command(self, name: str, arguments: dict[str, Any] | None = None) -> Any:
         print(json.dumps({"execute": name, "arguments": arguments or {}}), file=self._monitor)
@@ -144,14 +160,6 @@ class Guest:
             return bool(destination.run_monitor_command("query-status")["running"])
 
         wait_until(has_migrated, "the destination runs the guest", GUEST_TIMEOUT)
-
-    def _receive_result(self) -> tuple[int, str]:
-        output = b""
-        while not (match := STATUS_PATTERN.search(output)):
-            part = self._shell.recv(65536)
-            assert part, f"QEMU exited after {output!r}: {self.read_log()[-4000:]}"
-            output += part
-        return int(match[1]), output[:match.start()].decode(errors="replace").strip()
 
 
 class GuestGroup:

@@ -13,26 +13,39 @@ DESTINATION_COMMAND = (
 )
 
 
+def get_key_option(image_format):
+    return ",key-secret=secret" if image_format == "luks" else ""
+
+
+def create_image_disk(cluster, disk, image_format):
+    key_option = get_key_option(image_format)
+    image = cluster.scratch_directory / "image"
+    creation_options = f"size=32M{key_option}" + (",iter-time=10" if key_option else "")
+    run_command("qemu-img", "create", *SECRET, "-f", image_format, "-o", creation_options, image)
+    cluster.run_cli("disk", "create", disk, "--size", "64M")
+    upload_image(image, cluster.hosts[0], disk)
+
+
+def get_format_options(host, export, image_format):
+    key_option = get_key_option(image_format)
+    # fmt: off
+    return [
+        *SECRET, "-blockdev", get_nbd_options(host, export, "storage"),
+        "-blockdev", f"driver={image_format},node-name=root,file=storage{key_option}",
+        "-device", "virtio-blk-pci,drive=root",
+    ]
+    # fmt: on
+
+
 @pytest.mark.parametrize("image_format", ["raw", "qcow2", "luks"])
 @pytest.mark.parametrize("destination_index", [0, 1], ids=["same_host", "other_host"])
 def test_source_writes_after_the_destination_has_started(
     cluster, guests, directory, image_format, destination_index
 ):
-    key_option = ",key-secret=secret" if image_format == "luks" else ""
-    image = directory / "image"
-    creation_options = f"size=32M{key_option}" + (",iter-time=10" if key_option else "")
-    run_command("qemu-img", "create", *SECRET, "-f", image_format, "-o", creation_options, image)
-    cluster.run_cli("disk", "create", "vm", "--size", "64M")
-    upload_image(image, cluster.hosts[0], "vm")
+    create_image_disk(cluster, "vm", image_format)
 
     def get_options(host):
-        # fmt: off
-        return [
-            *SECRET, "-blockdev", get_nbd_options(host, "vm", "storage"),
-            "-blockdev", f"driver={image_format},node-name=root,file=storage{key_option}",
-            "-device", "virtio-blk-pci,drive=root",
-        ]
-        # fmt: on
+        return get_format_options(host, "vm", image_format)
 
     initramfs = build_initramfs(directory / "initramfs", [])
     source = guests.boot_guest(initramfs, get_options(cluster.hosts[0]))

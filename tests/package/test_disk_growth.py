@@ -3,13 +3,16 @@
 import json
 import os
 import shutil
+import socket
 from xml.etree import ElementTree
 
 import pytest
 
 from boot_sectors import VERIFYING_BOOT_SECTOR
 from clients import open_disk
+from guest import GUEST_TIMEOUT, KERNEL_ARGUMENTS, FileLoad, GuestShell
 from harness import KIB, MIB, run_command
+from image import KERNEL_PATH, TEST_PROGRAM_DIRECTORY, build_initramfs, find_program
 from test_libvirt_hook import (  # noqa: F401
     NAME,
     create_boot_disk,
@@ -19,6 +22,7 @@ from test_libvirt_hook import (  # noqa: F401
     run_monitor_command,
     start_domain,
     wait_for_writes,
+    write_domain,
 )
 
 # flake8 takes a fixture's parameter for a redefinition of its import.
@@ -109,6 +113,50 @@ def test_disk_grows_and_the_guest_migrates(cluster, daemons, domain, run_growth,
     second.run_virsh("destroy", NAME)
     with open_disk(cluster.hosts[0], NAME) as handle:
         assert handle.pread(4 * KIB, 47 * MIB) == b"\7" * 4 * KIB
+
+
+def boot_linux(daemon, domain, programs):
+    """Returns the guest's shell."""
+    directory = daemon.directory
+    initramfs = build_initramfs(directory / "initramfs", programs)
+    kernel = shutil.copy(KERNEL_PATH, directory)
+    for tag, value in {"kernel": kernel, "initrd": initramfs, "cmdline": KERNEL_ARGUMENTS}.items():
+        ElementTree.SubElement(domain.find("os"), tag).text = str(value)
+    domain.find("memory").text = "256"
+    domain.find("vcpu").attrib["current"], domain.find("vcpu").text = "1", "2"  # As in Guest.
+    devices = domain.find("devices")
+    devices.remove(devices.find("console"))
+    for kind, name, mode in (("file", "console", {}), ("unix", "shell", {"mode": "connect"})):
+        serial = ElementTree.SubElement(devices, "serial", type=kind)
+        ElementTree.SubElement(serial, "source", path=str(directory / name), **mode)
+    with socket.create_server(str(directory / "shell"), family=socket.AF_UNIX) as listener:
+        listener.settimeout(GUEST_TIMEOUT)
+        daemon.run_virsh("create", write_domain(daemon, domain))
+        guest = GuestShell(directory / "console", listener.accept()[0])
+    guest.wait_for_boot()
+    daemon.wait_for_stored_token(NAME)
+    return guest
+
+
+def test_linux_guest_grows_its_mounted_file_system(cluster, daemons, domain, run_growth):
+    cluster.run_cli("disk", "resize", NAME, "--size", "64M")
+    programs = [TEST_PROGRAM_DIRECTORY / "file_load", *map(find_program, ["mke2fs", "resize2fs"])]
+    guest = boot_linux(daemons[0], domain, programs)
+    guest.run_command("/sbin/mke2fs -qF -O has_journal,extent /dev/vda")
+    guest.run_command("mkdir -p /etc; ln -s /proc/mounts /etc/mtab; mount -t ext4 /dev/vda /mnt")
+    load = FileLoad(guest, "/mnt/load")
+    load.wait_for_progress(5)
+    result = run_growth(daemons[0], NAME, "vda", "--size", "256M")
+    assert result.returncode == 0, result.stderr
+    guest.run_command(f"until grep -x {256 * MIB // 512} /sys/block/vda/size; do sleep 0.2; done")
+    guest.run_command("resize2fs /dev/vda")
+    load.wait_for_progress(5)
+    load.stop_process()
+    guest.run_command(f"fallocate -l {128 * MIB} /mnt/filler")  # Twice the disk's former size.
+    checksum = guest.run_command("head -c 1000000 /dev/urandom | tee /mnt/large | md5sum")
+    guest.run_command("umount /mnt && mount -t ext4 /dev/vda /mnt")
+    assert guest.run_command("md5sum </mnt/large") == checksum
+    load.verify_files(guest)
 
 
 @pytest.mark.parametrize("fault", ["exit 1", "kill -TERM $PPID"], ids=["error", "signal"])
