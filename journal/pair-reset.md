@@ -21,3 +21,6 @@ It therefore has no Spin model of its own. One scripted simulation runs it; the 
 
 A target counts as blank under the rules of [store-last-copy](store-last-copy.md): not if its file system is unmounted, or if the device that held the store
 reads as zeros. The cost is that two drives that were really erased cannot be reused where they were.
+
+In 48 trial runs, a pair lost both stores at a random time of a `disk move` into or out of it, and was reset. Every remaining disk had its data, `check` passed, and
+each lost name could be created again.
