@@ -39,6 +39,8 @@ inline constexpr uint32_t catalog_bucket_count = 256;
 
 // A disk id is a slot, which deletion frees, below a generation count of that slot.
 inline constexpr uint64_t disk_slot_count = uint64_t{1} << 24;
+// The bits from here up distinguish the advisory resources that belong to one disk.
+inline constexpr uint64_t disk_id_limit = uint64_t{1} << 61;
 
 constexpr uint32_t get_disk_slot(uint64_t disk_id) {
   return disk_id % disk_slot_count;
@@ -92,7 +94,9 @@ struct CatalogPage {
   bool is_valid() const {
     return std::all_of(entries.begin(), entries.end(), [](const CatalogEntry& entry) {
       return std::max({entry.size, entry.cleanup_limit, entry.get_layer_size()}) <=
-             max_volume_extent_count * extent_size;
+                 max_volume_extent_count * extent_size &&
+             std::max({entry.id, entry.get_head_id(), entry.get_parent_id(),
+                       entry.get_owner_id()}) < disk_id_limit;
     });
   }
   bool has_space_for(const CatalogEntry& entry) const {
@@ -166,7 +170,7 @@ struct DiskHeader {
       writer.revocation_revision = ++writer.revision;
     }
   }
-  bool is_valid() const { return writer.policy <= DiskPolicy::single_writer; }
+  bool is_valid() const { return id < disk_id_limit && writer.policy <= DiskPolicy::single_writer; }
   // The counters show who has opened the disk only as long as at most one host has.
   EarlyOpeners get_early_openers() const {
     using enum EarlyOpeners::Count;

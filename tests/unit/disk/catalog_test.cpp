@@ -1,3 +1,4 @@
+#include "host/disk/catalog/catalog.h"
 #include "base/counters.h"
 #include "host/disk/catalog/disk_name.h"
 #include "unit/disk/disk_cluster.h"
@@ -26,6 +27,18 @@ void start_open(DiskCluster& cluster, size_t host, const std::string& name, bool
 
 bool is_never_closed() {
   return false;
+}
+
+// A rename would wait for its own lock, which such an id shares with the disk's layer.
+TEST(CatalogPageTest, RefusesAnIdThatNamesAnotherAdvisoryResource) {
+  const auto is_valid = [](uint64_t id, uint64_t parent_id) {
+    return CatalogPage{.entries = {{.id = id, .layer = LayerRecord{.parent_id = parent_id}}}}
+        .is_valid();
+  };
+  EXPECT_TRUE(is_valid(disk_id_limit - 1, 1));
+  EXPECT_FALSE(is_valid(get_layer_resource(1).disk_id, 1));
+  EXPECT_FALSE(is_valid(1, disk_id_limit));
+  EXPECT_FALSE(DiskHeader{.id = disk_id_limit}.is_valid());
 }
 
 TEST(DiskNameTest, AcceptsPrintableUtf8) {
