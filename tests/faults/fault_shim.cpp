@@ -62,9 +62,12 @@ Content* map_file(const std::string& path) {
   return static_cast<Content*>(mapping);
 }
 
-// The command line of a node ends with its role and its name.
+// The command line of a node ends with its role, its name, and options such as --cpus=LIST.
 [[gnu::constructor]] void map_faults(int argument_count, char** arguments) {
   const char* directory = ::secure_getenv("FENCEVOL_FAULT_DIRECTORY");
+  while (argument_count > 0 && std::string_view(arguments[argument_count - 1]).starts_with("--")) {
+    --argument_count;
+  }
   if (directory == nullptr || argument_count < 2) {
     return;
   }
