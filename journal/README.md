@@ -81,6 +81,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [main-job](main-job.md): Alternating runs of the full job, from the first release on
 - [roofline](roofline.md): Where the fleet job's time goes, and what each change gained
 - [slow-disk](slow-disk.md): The tail of a long run, and compaction while the disk is slow
+- [fault-table](fault-table.md): Every fault at full load, and the comparison with Ceph
 - [failover-stalls](failover-stalls.md): The stalls at the failure of a target or a host
 - [isolation](isolation.md): The tail beside a disk that floods, during a resync, and under overload
 - [fair-scheduler](fair-scheduler.md): One rate for each disk, in place of the write-back's windows
