@@ -28,7 +28,7 @@ The scenario `fault-table` injects the faults in turn into one cluster, and wait
 | Resync after an outage of 4 s: duration | 5,733 | 4,770 | 5,651 |
 | Longest stall during the fail-back | 34 | 35 | 53 |
 
-- **Killed target.** More than half of the stall passes before the failover. The kernel presumably frees the process first.
+- **Killed target.** 52 to 74 ms of the stall pass before the failover. The kernel presumably frees the process first.
 - **Silent target.** The timeout and the reclaim alone leave 13 to 58 ms of the goal, and the backlog takes 127 to 216.
   Only a shorter `target_timeout` would meet it. The thresholds for slow targets derive from that, so it was not changed.
 - **Resync.** One target is then the primary of all shards, and copies too. The median rises from about 1 ms to between 3 and 8.
