@@ -37,3 +37,16 @@ No rule here is needed for safety: each only delays a fence or an exclusion.
 
 - That `stall_timeout` could count from the start of the wait. `LinkCut.WaitsForAMajorityWithoutTargetsAddUp` failed, because waits that come and go then never end in a fence. It counts from the time at which the host became late.
 - That restarting the timer after the handshake would be enough. A spare stream completes its handshake outside that timer, so the timeout never grew.
+
+## What remains
+
+On [separate machines](scale-out.md#results), a backlog of 42 s in the shared disk's pair fenced nobody. But three runs got hosts fenced whose own machine was starved and whose link was saturated, mostly for
+silence toward the monitors. K730 stays open for that. Targets with a slow link were still excluded, now beside peers with round trips under 9 ms.
+
+| Attempt, not in the product | Result |
+|---|---|
+| Count the round trip of heartbeats as a scheduling delay | Passed in the simulator, but two of those three runs had it. Probably the late answers are lost with their replaced connection |
+| Count the age of the newest heartbeat that a majority had answered | Passed `Saturation.*` with a test of that loss. It has run neither the other tests nor on machines |
+
+`Saturation.HostsThatAreLateTogetherAreNotFenced` failed at 18.4 s when another change shifted the monitors' ticks. That is `stall_timeout` after its first cut, so the links probably heal for too short a time between
+its rounds for any heartbeat to report a recovery. This was not traced.

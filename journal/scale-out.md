@@ -95,3 +95,23 @@ In the first series, a host in 23 pairs used 0.057 cores at 195 ops/s and 0.063 
 
 1. With `pair balance`, how close do 4, 8 and 16 pairs come to linear, and to the rate that the slowest pair's link allows without fencevol? Smallest cluster: that of the first series, with 71 machines.
 2. With the changes for [saturation](saturation.md), do 1,024 hosts and 32 pairs carry 1,000,000 ops/s through the four faults? A machine's tunnel carries the traffic of one target or 16 hosts at that rate, so 64 more machines join for this run only.
+
+### Results
+
+71 machines of 8 cores ran commit `9c7727e8`, in steps of 8 s. Rates are in 1,000 ops/s. After the first two rows, the targets had the machines with the least steal, so the hosts had the worst, with up to 5.4 cores of it.
+
+| Run | Result |
+|---|---|
+| 16 single pairs | 30 to 80, mean 53. The four with the same starved coordinator had 30 to 50 |
+| 16 pairs | A backlog at 320, of up to 42 s in pair 0, whose link had carried 41 MB/s in `iperf3`. Nobody was fenced, and 11 targets were marked slow. `pair balance` moved only 10 disks, because it counts completed requests |
+| 16 pairs, selected machines | Carried 240. During `pair balance`, the echo from one machine of hosts rose to 4.8 s, and two of its hosts were fenced for silence |
+| 16 single pairs | 0, 20, 20, 30, 40, 40, 50, 50, 50, 60, 60, 60, 60, 70, 70, 80. The 0 had a backlog at 20 |
+| Four times 4 pairs | 160, 200, 200, 280: 1.1 of linear. Two had a backlog in a lower step. `pair balance` moved 1 to 12 disks |
+| Twice 8 pairs, with [late heartbeats](saturation.md#what-remains) | 160, after a backlog at 120. In the other, nine hosts of one machine were fenced |
+| 16 pairs, the same | 46 moves lowered the busiest pair from 17,400 to 12,000 requests a second. It carried 320, and had a backlog at 480. Then 14 hosts of one machine were fenced, and the run ended at its timeout |
+
+`iperf3` ran in both directions between the targets of each selected pair, beside paced traffic from the hosts' machines. The links carried 50 to 419 MB/s; the slowest had 3.2 cores of steal. At 1.55 KB
+for each operation that allows 32,000 ops/s, and 520,000 for 16 equal shares. So that link explains a miss of linear (760,000), but not all of the gap down to 320,000, nor the 8 pairs' result. The disks wrote 760 MB/s or more.
+No run alternated with the default placement, so the gain of `pair balance` in rate is not measured.
+
+**Question 2 is unanswered.** The 73 further machines were started, but stayed idle until their budget had run out. The run was never made.
