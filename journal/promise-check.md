@@ -1,9 +1,9 @@
 # Independent promise check
 
 This check is model-labelled. Its authors wrote none of the system, and wrote the checker from the
-requirements and the manual before reading the protocol code. `docs/guarantees.md` lists the promises
-and describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs,
-six later checks repeated them, and [the last one](#the-check-of-attachments-and-pairs) covers attachments and pairs.
+requirements and the manual before reading the protocol code. `docs/reference/guarantees.md` lists the promises,
+and `tests/guarantees.md` describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs,
+and later checks repeated and extended them. [The last one](#the-check-of-release-030) has the current counts.
 
 ## Choices
 
@@ -474,3 +474,101 @@ could not start. The plain clients' checker also had to permit `ENOSPC` for a tr
 Not checked: the rates of disk limits and of the fair scheduler, whose code did run; any time bound; attachments of shared disks, `--read-only`, `--from plain`, aliases and
 proxies; `pair remove` and added pairs; `force`, damaged blocks and a full runtime directory; upgrades; real disks. Plain clients had one run with moves, in which one move completed.
 The VMs never write one block from two requests at once, and zeros are not unique.
+
+## The check of release 0.3.0
+
+This check is model-labelled, and its author wrote none of the product. It extends the two recorders of the previous section. Three or four
+clusters at a time ran on 6 cores of a machine that other work overloaded. Each run had 40 s of faults.
+
+| Commits | Runs | Requests | Faults | Lost writes or wrong answers |
+|---|--:|--:|--:|---|
+| Earlier commits of this release | 383 | 34,982,061 | 20,776 | None |
+| 8d745345 | 44 | 4,030,196 | 2,254 | None |
+
+Six more runs of d4d5c66a used AddressSanitizer, without the disk faults, and had no finding.
+
+| Subject | All runs | 8d745345 |
+|---|--:|--:|
+| Resumptions | 6,185 | 377 |
+| Migrations and restores | 1,456 | 88 |
+| Moves of VMs' disks | 5,371 | 148 |
+| Snapshots of VMs | 5,145 | 356 |
+| Rollbacks to snapshots, and clones | 649 | 57 |
+| Targets replaced by spares | 62 | 7 |
+| Growths to five monitors | 38 | 6 |
+| Attachments of shared disks | 5,421 | 614 |
+| Their handovers | 1,193 | 155 |
+| Scans through read-only attachments | 4,073 | 355 |
+| Attachments behind `socat` | 4,026 | 344 |
+| Episodes with `force` of a target or of monitors | 74 | 9 |
+| Rolling upgrades | 25 | 1 |
+| Key rotations | 25 | 1 |
+| Runs with the stores on a real disk | 34 | 4 |
+| Runs under overload | 25 | 3 |
+| Runs with full runtime directories | 7 | 2 |
+
+Requests start and end at odd bytes or at multiples of 512, also in sequential streams. An overloaded run offers about four times the usual rate, and delays each disk
+request by 10 or 15 ms. Upgrades and key rotations follow the manual while the other faults continue; the next release is `fencevol-next`.
+
+| Promise that is new in this check | The checker rejects |
+|---|---|
+| A write through a proxy or to a write-through disk is saved at its reply | Its loss at any later fault |
+| A handover or a detach of a shared disk saves the earlier writes | Their loss at a later fence |
+| A read-only attachment writes nothing, excludes an owner, and never reads a changed disk | A write; an owner's `attach` without a fault of the readers' hosts; a success after `attach --force` |
+| Faults of targets and monitors cost a VM no write and no attachment | Either, in runs without a fault of a host |
+| After `force`, the writes that were saved in sync remain, and after a rollback all clients are stale | A read that misses one; a later success |
+
+### Time bounds
+
+These runs inject one fault at a time into a healthy cluster with 4 hosts. The stall is the longest read, write or flush of a shared disk on the other hosts.
+The last row shows what the machine's load adds, which is more than the bounds of a drain and a monitor allow. So those two bounds are neither confirmed nor refuted.
+
+| Fault | Count | Median stall | Longest | Bound |
+|---|--:|--:|--:|---|
+| Killed target | 34 | 50 ms | 132 ms | 0.5 s |
+| Paused target | 32 | 736 ms | 895 ms | 1.2 s |
+| Cut-off target | 35 | 737 ms | 817 ms | 1.2 s |
+| Drain | 30 | 25 ms | 100 ms | 100 ms |
+| Killed monitor | 19 | 19 ms | 166 ms | None visible |
+| Killed host | 26 | 1,451 ms | 1,559 ms | 2 s |
+| Paused host | 38 | 1,464 ms | 1,540 ms | 2 s |
+| No fault, for comparison | 34 | 22 ms | 504 ms |  |
+
+### Can it fail?
+
+Of 120 altered records it rejected 101, and some of each of 15 kinds. Not every alteration is a violation. Four builds each lacked one rule:
+
+| Removed | Result |
+|---|---|
+| The commit of a write-through write | Wrong reads in 3 of 4 runs |
+| An owner's test for read-only attachments | Missed in 4 ordinary runs, where a recent fault of the readers' hosts is the likely excuse. Reported in 2 of 3 runs without faults of hosts, which were added for this |
+| The first commit of a shared disk's handover | Nothing in 24 runs. A direct experiment showed that this build still saves the write, so that rule of the checker has not been shown to fail |
+| The fix of the interrupted merge, d63c440a | **Nothing in 7 runs** with frequent merges and crashes. Random runs rarely reach that window, so only the `MergeCrash` tests guard it |
+
+### Review of the earlier fixes
+
+The five fixes of the previous section were read against their callers, and no defect was found. A move that commits between a host's join and a resumption
+was still possible then; 41bf36fd has addressed it. The review closed three gaps in the tests:
+
+- `MergeCrash` now has an atomic operation, and runs each kind of modification in every round. All three fail without the fix.
+- After 2ce9189d, the three rewritten prefetch tests called the prefetch directly. Other tests cover the detection of streams, but none of them checked that the prefetch of a shared disk
+  leaves another host's locks alone. `SharedDiskPrefetch.LeavesTheLocksOfAnotherHostInPlace` does, and fails without that rule.
+- Half of the simulator's seeds with a full store had given up the forced loss for snapshots. They now run once with each. Seeds 1 to 1,000 pass.
+
+### Findings that were not bugs
+
+| Reported | Runs | Cause |
+|---|--:|---|
+| False fences, or a success after a fence | 3 | The analysis mixed the epochs of two pairs |
+| A refused reconnect | 2 | The proxy had not yet closed the old connection. The manual says so, and the client now repeats it |
+| A write of an exited client after the next open | 1 | The checker took an attachment's connection for an open. Its `attach` had begun before that exit |
+| No recovery after `force` of a monitor | 2 | The script forced one monitor, and the manual requires a majority |
+| A failed `pair reopen` | 1 | The script passed `--timeout`, which that command lacks |
+| `scrub` left blocks unrepaired | 1 | Another fault had excluded the damaged target. The final `scrub` passed |
+| A host exited at its start | 1 | Its runtime directory was full, as its error said |
+| A request took 5 to 6 s without a fault | 2 | One was the flush of an overloaded run. In the other, five clusters shared the cores, and the waiting clients made slow progress; that cause is not proven |
+
+Not checked: `--from plain` and aliases; proxies other than `socat`; added pairs and `pair reset`; `force` with several pairs or with single-writer attachments;
+the rates of disk limits and of the fair scheduler; the bounds on memory, on a resync's volume and on the stall of unrelated I/O; the order of lock grants; the OpenStack drivers.
+`pair remove` rarely completed, probably because most VMs have snapshots. The real disk is a virtual one, and its power losses are emulated as in memory.
+The upgrades from earlier releases have [their own test](../docs/internals/testing.md).
