@@ -75,7 +75,15 @@ At full load the failover came after 675 to 699 ms anyway.
 
 The comparison now alternates the small cache's reads too, and has lost the rows with one host and with a cache that holds the whole disk.
 Runs of 13 s were the longest that fitted. `flushed-writes` fell from 8.5 times Ceph in [runs of 3 s](figures/ceph.md) to 3.2.
-The disk's throttling is the presumable cause, but the older commit was not run beside it, so a regression is not excluded.
+The disk's throttling is the presumable cause. Three alternating runs of 13 s on another machine show no loss of that size, but their steal time
+was 2.5 to 10 cores, so they cannot exclude a small one:
+
+| `flushed-writes` | `328edd5` | `bc4dd622` |
+|---|---|---|
+| On the disk, 1,000 ops/s | 157, 159, 145 | 156, 128, 146 |
+| KB per operation, on a new store | 10.7, 10.9, 10.7 | 12.7, 12.9, 12.6 |
+| In memory, 1,000 ops/s | 204, 287, 261 | 266, 228, 164 |
+| CPU time of hosts and targets in memory, us per operation | 50, 42, 44 | 36, 39, 44 |
 
 ## Not done
 

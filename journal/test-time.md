@@ -94,3 +94,8 @@ fa82cd9 changed four tests. A model-labelled check, independent of the author, e
 
 With the process stopped at random for 2 to 250 ms, all 67 tests of the runtime passed 20 times, and the
 replaced ones 50 more times.
+
+## Release 0.3.0
+
+`make test` took 17.0 minutes in a fresh clone of `bc4dd622` on 32 cores, with a warm compiler cache and other load on the machine. That misses the goal of
+15. The builds took 3.2 minutes, and the 1,560 tests on real processes 8.7.
