@@ -483,29 +483,29 @@ clusters at a time ran on 6 cores of a machine that other work overloaded. Each 
 | Commits | Runs | Requests | Faults | Lost writes or wrong answers |
 |---|--:|--:|--:|---|
 | Earlier commits of this release | 383 | 34,982,061 | 20,776 | None |
-| 8d745345 | 44 | 4,030,196 | 2,254 | None |
+| 8d745345 | 136 | 12,095,488 | 7,712 | None |
 
-Six more runs of d4d5c66a used AddressSanitizer, without the disk faults, and had no finding.
+8d745345 has the product code of the code freeze. Six more runs of d4d5c66a used AddressSanitizer, without the disk faults, and had no finding.
 
 | Subject | All runs | 8d745345 |
 |---|--:|--:|
-| Resumptions | 6,185 | 377 |
-| Migrations and restores | 1,456 | 88 |
-| Moves of VMs' disks | 5,371 | 148 |
-| Snapshots of VMs | 5,145 | 356 |
-| Rollbacks to snapshots, and clones | 649 | 57 |
-| Targets replaced by spares | 62 | 7 |
-| Growths to five monitors | 38 | 6 |
-| Attachments of shared disks | 5,421 | 614 |
-| Their handovers | 1,193 | 155 |
-| Scans through read-only attachments | 4,073 | 355 |
-| Attachments behind `socat` | 4,026 | 344 |
-| Episodes with `force` of a target or of monitors | 74 | 9 |
-| Rolling upgrades | 25 | 1 |
-| Key rotations | 25 | 1 |
-| Runs with the stores on a real disk | 34 | 4 |
-| Runs under overload | 25 | 3 |
-| Runs with full runtime directories | 7 | 2 |
+| Resumptions | 7,817 | 2,009 |
+| Migrations and restores | 1,804 | 436 |
+| Moves of VMs' disks | 6,814 | 1,591 |
+| Snapshots of VMs | 6,405 | 1,616 |
+| Rollbacks to snapshots, and clones | 801 | 209 |
+| Targets replaced by spares | 78 | 23 |
+| Growths to five monitors | 45 | 13 |
+| Attachments of shared disks | 6,417 | 1,610 |
+| Their handovers | 1,445 | 407 |
+| Scans through read-only attachments | 5,082 | 1,364 |
+| Attachments behind `socat` | 4,873 | 1,191 |
+| Episodes with `force` of a target or of monitors | 99 | 34 |
+| Rolling upgrades | 29 | 5 |
+| Key rotations | 37 | 13 |
+| Runs with the stores on a real disk | 40 | 10 |
+| Runs under overload | 31 | 9 |
+| Runs with full runtime directories | 9 | 4 |
 
 Requests start and end at odd bytes or at multiples of 512, also in sequential streams. An overloaded run offers about four times the usual rate, and delays each disk
 request by 10 or 15 ms. Upgrades and key rotations follow the manual while the other faults continue; the next release is `fencevol-next`.
@@ -525,14 +525,14 @@ The last row shows what the machine's load adds, which is more than the bounds o
 
 | Fault | Count | Median stall | Longest | Bound |
 |---|--:|--:|--:|---|
-| Killed target | 34 | 50 ms | 132 ms | 0.5 s |
-| Paused target | 32 | 736 ms | 895 ms | 1.2 s |
-| Cut-off target | 35 | 737 ms | 817 ms | 1.2 s |
-| Drain | 30 | 25 ms | 100 ms | 100 ms |
-| Killed monitor | 19 | 19 ms | 166 ms | None visible |
-| Killed host | 26 | 1,451 ms | 1,559 ms | 2 s |
-| Paused host | 38 | 1,464 ms | 1,540 ms | 2 s |
-| No fault, for comparison | 34 | 22 ms | 504 ms |  |
+| Killed target | 41 | 49 ms | 132 ms | 0.5 s |
+| Paused target | 37 | 732 ms | 895 ms | 1.2 s |
+| Cut-off target | 41 | 722 ms | 817 ms | 1.2 s |
+| Drain | 39 | 23 ms | 114 ms | 100 ms |
+| Killed monitor | 27 | 21 ms | 183 ms | None visible |
+| Killed host | 33 | 1,425 ms | 1,559 ms | 2 s |
+| Paused host | 48 | 1,456 ms | 1,540 ms | 2 s |
+| No fault, for comparison | 38 | 22 ms | 504 ms |  |
 
 ### Can it fail?
 
@@ -559,12 +559,15 @@ was still possible then; 41bf36fd has addressed it. The review closed three gaps
 
 | Reported | Runs | Cause |
 |---|--:|---|
-| False fences, or a success after a fence | 3 | The analysis mixed the epochs of two pairs |
+| False fences, or a success after a fence | 3 | The analysis mixed the epochs of two pairs. One record passes with the correction; the other two were deleted before they could be checked again |
+| Wrong reads after `force` | 1 | The monitor's log had suppressed the rollback's event, and the analysis guessed its time 0.2 s too late. With the command's start as the bound, the same record passes |
+| Data after a shrink | 1 | The shrink ran while the forced target was down, so the rollback undid it, as documented. The recorder had taken it for a saved trim |
 | A refused reconnect | 2 | The proxy had not yet closed the old connection. The manual says so, and the client now repeats it |
 | A write of an exited client after the next open | 1 | The checker took an attachment's connection for an open. Its `attach` had begun before that exit |
 | No recovery after `force` of a monitor | 2 | The script forced one monitor, and the manual requires a majority |
 | A failed `pair reopen` | 1 | The script passed `--timeout`, which that command lacks |
 | `scrub` left blocks unrepaired | 1 | Another fault had excluded the damaged target. The final `scrub` passed |
+| A proxied client hung | 1 | With `-b 262144`, `socat` blocks in a write to the host and so forwards no reply, while the host waits for its replies to be read. A replay of those requests hung 6 times of 6 with that option, and never with the default buffer or without a proxy. The later runs use the default |
 | A host exited at its start | 1 | Its runtime directory was full, as its error said |
 | A request took 5 to 6 s without a fault | 2 | One was the flush of an overloaded run. In the other, five clusters shared the cores, and the waiting clients made slow progress; that cause is not proven |
 
