@@ -154,6 +154,26 @@ The first two runs prove nothing, because of their steal time. In the other two 
 time fell, so only adjacent runs compare. The targets of 1.5 ms and of 1.3 times the floor's cores are missed; the floor was not run in this series. The migration pause is
 1.6 to 2.5 times as long. [Inline I/O](target-data-path.md#variants) is part of the gain, and applies only to tmpfs.
 
+## Release 0.3.0
+
+328edd5 against 433ab5be, by the method of the previous section, with the generator of 433ab5be. These runs replace that section's in the manual.
+
+| Commit | ops/s | Saved write p50 | p99 | p99.9 | p99 without the busiest 1% of disks | Cores of hosts + targets | Generator lag p99 | Steal, cores | Shared block; cold read; migration, p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 328edd5 | 150,008 | 1.34 | 3.90 | 7.08 | 3.85 | 9.1 + 6.6 | 0.09 | 0.03 | 4.26; 3.74; 7.54 |
+| 433ab5be | 150,001 | 0.93 | 2.61 | 6.46 | 2.62 | 8.5 + 6.0 | 0.10 | 0.07 | 3.19; 1.55; 15.93 |
+| 328edd5 | 150,028 | 1.30 | 3.59 | 6.23 | 3.60 | 9.2 + 6.6 | 0.10 | 0.13 | 3.19; 3.03; 8.09 |
+| 433ab5be | 150,030 | 0.92 | 2.74 | 4.85 | 2.72 | 8.7 + 6.0 | 0.10 | 0.04 | 2.95; 1.56; 12.78 |
+| 328edd5 | 149,970 | 1.28 | 3.77 | 6.95 | 3.77 | 9.0 + 6.7 | 0.09 | 0.03 | 4.05; 3.51; 5.11 |
+| 433ab5be | 150,011 | 0.84 | 2.80 | 4.49 | 2.77 | 8.5 + 6.0 | 0.09 | 0.02 | 3.52; 1.65; 10.35 |
+
+No answer was wrong, and no node was fenced or excluded. No run included `check` or the read-back. The median p99 is 27% lower than the release's, and the CPU time 8%.
+d2ddd903 ran in another series, so these runs show no gain or loss against it. The disk, the floor and the variants were not run on 433ab5be.
+
+One run of 433ab5be with `--backup 100 --warmup 20 --duration 15` reached its timeout of 105 s and printed no figures. Without the backup it would take about 65 s.
+`run-fleet` was waiting for a thread, presumably that of the backup, which creates 2,400 snapshots in sequence and cannot be interrupted during that or an export.
+Whether this was slow or hung is unknown, and the latency during a backup at full scale remains unmeasured.
+
 ## Earlier runs on the disk
 
 [Performance](figures/main-job.md) has the alternating runs of d2ddd903 and 328edd5, which replace these.
