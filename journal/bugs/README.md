@@ -398,3 +398,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K680](K680-older-crash-log.md): An older content of the crash log overwrites saved data, or hides a lost write
 - [K681](K681-stale-client-of-a-moved-disk.md): A stale plain client is admitted to a disk that has moved
 - [K780](K780-inactive-destination-cannot-migrate.md): A destination that has not yet run cannot migrate again
+- [K790](K790-reset-during-move.md): an unfinished copy becomes the disk after a reset

@@ -3,7 +3,8 @@
 import pytest
 from _pytest.runner import runtestprotocol
 
-MAX_ATTEMPT_COUNT = 10
+# The rarest bug, the fence of K55 under packet loss, occurs in about one attempt of 15.
+MAX_ATTEMPT_COUNT = 80
 
 
 @pytest.hookimpl(tryfirst=True)
