@@ -2,13 +2,15 @@
 
 import json
 import shutil
+import subprocess
 
 import pytest
 
 from attachments import attach_export, open_refused_export
 from clients import QemuClient, run_qemu_io
-from harness import wait_until
+from harness import FENCEVOL, MIB, wait_until
 from store_files import get_store_path, wait_for_reason
+from test_disk_moves import get_live_bytes, wait_for_entry_count
 from test_histories import wait_for_warning
 from test_old_disks import exchange_disks, start_nodes
 from test_pairs import cluster, get_targets, verify_disks, wait_for_name_filters  # noqa: F401
@@ -99,6 +101,37 @@ def test_former_stores_never_serve_again(cluster, is_cold_start):
     start_nodes(targets)
     cluster.run_cli("wait")
     run_qemu_io(cluster.hosts[1], "vm-1", "read -P 9 0 1M")
+
+
+def test_unfinished_copy_from_a_reset_pair_does_not_become_the_disk(cluster):
+    """K790. The simulator's RolledBackMove tests interrupt the move at exact steps."""
+    sources, destinations = get_targets(cluster, 0), get_targets(cluster, 1)
+    cluster.run_cli("disk", "create", "moved", "--size", "32M", "--pair", 0)
+    run_qemu_io(cluster.hosts[0], "moved", "write -f -P 7 0 32M")
+    live_bytes = get_live_bytes(cluster, 1)
+    command = [FENCEVOL, "--config", cluster.config_path, "disk", "move", "moved", "--pair", "1"]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+        wait_until(lambda: get_live_bytes(cluster, 1) > live_bytes + MIB, "the copy has begun")
+        cluster.cut_power(cluster.nodes)
+        process.kill()
+    replace_drives(cluster, sources)
+    start_nodes(cluster.monitors + destinations[:1])
+    start_blank_targets(cluster, sources)
+    cluster.run_cli("pair", "reset", 0, "--accept-data-loss")
+    force_arguments = ("force", destinations[0].name, "--accept-data-loss")
+    wait_until(lambda: cluster.try_cli(*force_arguments).returncode == 0, "the target is forced")
+    start_nodes(destinations[1:] + cluster.hosts)
+    cluster.run_cli("wait")
+
+    # A search for the name waits for its settlement. The move may have ended before the power loss.
+    if cluster.try_cli("disk", "info", "moved").returncode == 0:
+        run_qemu_io(cluster.hosts[0], "moved", "read -P 7 0 32M")
+    else:
+        (name,) = set(list_disk_names(cluster)) - {"vm-1"}
+        assert name.startswith("moved.unverified-1-")
+        assert name in json.dumps(cluster.list_events("unverified_copy_kept"))
+        run_qemu_io(cluster.hosts[1], name, "read 0 32M")
+    wait_for_entry_count(cluster, 2)
 
 
 def test_reset_is_refused_while_a_store_may_have_data(cluster):

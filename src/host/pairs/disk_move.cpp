@@ -23,12 +23,11 @@ constexpr Duration drain_poll_interval = 100us;
 constexpr Duration max_drain_poll_interval = 10ms;
 constexpr Backoff creation_backoff{2ms, 256ms};
 
-Task<Status> confirm_name(PairTable& pairs, CatalogEntry entry, bool has_clients,
-                          Cancellation cancellation) {
+Task<Status> confirm_name(PairTable& pairs, NameClaim claim, Cancellation cancellation) {
   RequestRouter router(pairs, cancellation);
-  const std::vector<std::string> names{entry.name};
+  const std::vector<std::string> names{claim.name};
   const Result<bool> is_claimed =
-      co_await router.claim_names(entry.move->destination, names, entry.move->source, has_clients);
+      co_await router.claim_names(claim.pair, names, claim.source, claim.has_clients);
   if (is_claimed && !*is_claimed) {
     co_return make_error(ErrorCode::busy, "another pair is creating disks");
   }
@@ -50,6 +49,14 @@ Task<Status> run_until_stop(PairTable& pairs, Task<Status> task) {
 }
 
 }  // namespace
+
+Cancellation add_name_claim(PairTable& pairs, const NameClaim& claim,
+                            const Cancellation& cancellation) {
+  const auto tasks = std::make_shared<TaskScope>();
+  return {cancellation.is_requested, [tasks, &pairs, claim, cancellation](Callback<Status> done) {
+            tasks->spawn(confirm_name(pairs, claim, cancellation), std::move(done));
+          }};
+}
 
 Task<Status> DiskMove::run_move(std::string name, Cancellation cancellation) {
   Status status = co_await supervise_(prepare_sides(name, cancellation));
@@ -132,12 +139,9 @@ Task<Status> DiskMove::prepare_sides(std::string name, Cancellation cancellation
 
 // As for a creation, the name is claimed under the destination's creation lock.
 Task<Status> DiskMove::create_destination(Cancellation cancellation) {
-  const auto claims = std::make_shared<TaskScope>();
-  const Cancellation with_claim{
-      cancellation.is_requested, [claims, &pairs = pairs_, entry = entry_,
-                                  has_clients = has_clients_, cancellation](Callback<Status> done) {
-        claims->spawn(confirm_name(pairs, entry, has_clients, cancellation), std::move(done));
-      }};
+  const Cancellation with_claim = add_name_claim(
+      pairs_, {entry_.name, entry_.move->destination, entry_.move->source, has_clients_},
+      cancellation);
   for (uint64_t retry_count = 0;; ++retry_count) {
     Status status =
         co_await destination_.run_task(&MoveSide::create_destination, entry_, with_claim);
@@ -151,6 +155,7 @@ Task<Status> DiskMove::create_destination(Cancellation cancellation) {
 }
 
 Task<Status> DiskMove::copy_until_paused(Cancellation cancellation) {
+  increment_counter<"move.copy_started">();
   const std::vector<DiskRange> whole_disk{{0, entry_.size}};
   Status status = co_await copy_ranges(whole_disk, /*is_first_pass=*/true);
   if (status) {

@@ -7,6 +7,18 @@
 
 namespace fencevol {
 
+// The arguments of RequestRouter::claim_names() for one name.
+struct NameClaim {
+  std::string name;
+  PairIndex pair{};
+  std::optional<PairIndex> source;
+  bool has_clients = false;
+};
+
+// The probe of the result makes `claim`. It fails with ErrorCode::busy if it must be repeated.
+Cancellation add_name_claim(PairTable& pairs, const NameClaim& claim,
+                            const Cancellation& cancellation);
+
 class DiskMove {
  public:
   // Runs a task, and cancels it if the host stops, a pair has an outage, or the caller has gone.

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "host/pairs/disk_move.h"
 #include "host/pairs/request_router.h"
+#include "host/pairs/restored_names.h"
 
 namespace fencevol {
 namespace {
@@ -13,6 +14,10 @@ constexpr Duration collection_interval = 1s;
 constexpr Duration poll_interval = 10ms;
 constexpr Duration outage_timeout = 10s;
 constexpr Backoff settlement_backoff{50ms, 10s};
+
+uint64_t get_volume_epoch(SideHandle& side) {
+  return side.get_side()->get_volume().get_view().volume_epoch;
+}
 
 }  // namespace
 
@@ -185,6 +190,24 @@ Task<Status> MoveService::lock_entry(SideHandle& side, uint64_t disk_id, std::st
   }
 }
 
+// The copy may be unfinished, so no client may find it by its name. It may also be the only one.
+Task<Status> MoveService::keep_unverified_copy(SideHandle& destination) {
+  const CatalogEntry copy = destination.get_side()->get_entry();
+  const PairIndex pair = copy.move->destination;
+  const std::string new_name = make_labelled_name(copy.name, "unverified", pair, copy.id);
+  const Cancellation with_claim = add_name_claim(pairs_, {new_name, pair}, no_cancellation);
+  const Status status =
+      co_await destination.run_task(&MoveSide::activate_renamed_entry, new_name, with_claim);
+  if (status) {
+    pairs_.get_context().events.record_event(
+        "unverified_copy_kept", copy.name,
+        fmt::format("a rollback has interrupted its move from pair {}; the copy, which may be "
+                    "incomplete, is now '{}'",
+                    copy.move->source, new_name));
+  }
+  co_return status;
+}
+
 // Only the mover commits, under the source's lock. What a later holder of that lock reads is
 // therefore final, even if it loses the lock afterwards.
 Task<Status> MoveService::run_settlement(Sides& sides, std::string name, PairIndex pair) {
@@ -222,12 +245,14 @@ Task<Status> MoveService::run_settlement(Sides& sides, std::string name, PairInd
   if (!status) {
     co_return status;
   }
-  // I23: after `force`, the destination may have lost the activation, or the whole copy.
-  const bool is_forced = destination.get_side()->get_volume().get_view().volume_epoch !=
-                         record.destination_volume_epoch;
+  // I23: after a rollback, the source may have lost the commit, and the destination the activation
+  // or any part of the copy.
+  const bool is_source_rolled_back = get_volume_epoch(source) != record.source_volume_epoch;
+  const bool is_destination_rolled_back =
+      get_volume_epoch(destination) != record.destination_volume_epoch;
   const bool has_copy = destination.get_side()->get_entry().id != 0;
   increment_counter<"move.settled">();
-  if (is_committed && is_forced && (has_copy || copy->id == 0)) {
+  if (is_committed && is_destination_rolled_back && (has_copy || copy->id == 0)) {
     // The source is intact, unlike the copy, and nothing remains of any later write.
     status = co_await source.run_task(&MoveSide::activate_entry);
     if (status && has_copy) {
@@ -235,10 +260,13 @@ Task<Status> MoveService::run_settlement(Sides& sides, std::string name, PairInd
     }
     co_return status;
   }
-  if (has_copy) {
-    const bool is_kept = is_committed || (is_forced && original->id == 0);
-    status = co_await destination.run_task(is_kept ? &MoveSide::activate_entry
-                                                   : &MoveSide::delete_entry);
+  const bool is_aborted = !is_source_rolled_back &&
+                          (!is_destination_rolled_back || original->id == record.source_disk_id);
+  if (has_copy && (is_committed || is_aborted)) {
+    status = co_await destination.run_task(is_committed ? &MoveSide::activate_entry
+                                                        : &MoveSide::delete_entry);
+  } else if (has_copy) {
+    status = co_await keep_unverified_copy(destination);
   }
   if (status && is_committed) {
     status = co_await source.run_task(&MoveSide::delete_entry);

@@ -10,13 +10,6 @@ constexpr size_t search_concurrency = 64;
 // Leaves room for the suffix.
 constexpr size_t max_kept_name_size = 200;
 
-std::string make_restored_name(std::string name, PairIndex pair, uint64_t disk_id) {
-  if (name.size() > max_kept_name_size) {
-    name = "disk";
-  }
-  return fmt::format("{}.restored-{}-{}", name, pair, disk_id);
-}
-
 // Returns nothing unless the pair has an ordinary disk of that name.
 Task<Result<std::optional<uint64_t>>> find_disk_id(PairTable& pairs, PairIndex index,
                                                    std::string name) {
@@ -58,7 +51,7 @@ Task<Status> rename_duplicate(PairTable& pairs, PairIndex index, DiskInfo disk,
     return !pairs.get_pair(entry.first).get_server().has_unchecked_names();
   });
   for (const auto& [pair, id] : disk_ids) {
-    const RenameDiskRequest request{disk.name, make_restored_name(disk.name, pair, id)};
+    const RenameDiskRequest request{disk.name, make_labelled_name(disk.name, "restored", pair, id)};
     if (Status status = co_await rename_disk(pair, request); !status) {
       co_return status;
     }
@@ -72,6 +65,12 @@ Task<Status> rename_duplicate(PairTable& pairs, PairIndex index, DiskInfo disk,
 }
 
 }  // namespace
+
+std::string make_labelled_name(std::string_view name, std::string_view label, PairIndex pair,
+                               uint64_t disk_id) {
+  return fmt::format("{}.{}-{}-{}", name.size() > max_kept_name_size ? "disk" : name, label, pair,
+                     disk_id);
+}
 
 Task<Status> rename_restored_duplicates(PairTable& pairs, PairIndex index, nbd::DiskList disks,
                                         DiskRenamer rename_disk) {

@@ -11,6 +11,10 @@ class PairTable;
 
 using DiskRenamer = std::function<Task<Status>(PairIndex, RenameDiskRequest)>;
 
+// Returns NAME.LABEL-PAIR-ID, with a fixed word in place of a name that is too long for that.
+std::string make_labelled_name(std::string_view name, std::string_view label, PairIndex pair,
+                               uint64_t disk_id);
+
 // Renames those of `disks`, of pair `index`, whose name another pair has. If that one has unchecked
 // names too, neither is known to be current, and both are renamed. It may be cancelled at any time.
 Task<Status> rename_restored_duplicates(PairTable& pairs, PairIndex index, nbd::DiskList disks,

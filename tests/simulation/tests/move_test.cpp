@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "host/host_admin.h"
+#include "monitor/monitor_admin.h"
 #include "runtime/loop/concurrency.h"
 #include "simulation/application_client.h"
 #include "simulation/client_call.h"
@@ -273,6 +274,144 @@ class SingleMove : public MoveScenario {
   }
 };
 
+// All machines lose power during a move, and the operator then rolls back one pair or both.
+class RolledBackMove : public SingleMove {
+ protected:
+  void SetUp() override {
+    SingleMove::SetUp();
+    simulator.run_for(1s);
+    is_stopping = true;
+    ASSERT_TRUE(simulator.run_until([&] { return tasks.is_empty(); }, 10s));
+    tasks.spawn(send_request(*workload.vm_host, MoveDiskRequest{disk_name, destination}),
+                [](const Result<MoveProgress>&) {});
+  }
+
+  std::vector<DiskInfo> list_disks(PairIndex pair) {
+    const size_t host = (*workload.vm_host + 1) % host_count;
+    const auto disks = simulator.run_task(send_request(host, ListDisksRequest{}, pair));
+    EXPECT_TRUE(disks) << disks.error().message;
+    return disks.value_or(std::vector<DiskInfo>());
+  }
+
+  void cut_power(const std::vector<ClusterNode*>& nodes) {
+    for (ClusterNode* node : nodes) {
+      faults.record_disruption(*node, 120s);
+      node->machine.cut_power();
+    }
+  }
+
+  void start_nodes(const std::vector<ClusterNode*>& nodes) {
+    for (ClusterNode* node : nodes) {
+      cluster.start_node(*node);
+    }
+    simulator.run_for(5s);
+  }
+
+  std::vector<ClusterNode*> get_targets(size_t pair) {
+    return {&cluster.get_node(Role::target, pair * targets_per_pair),
+            &cluster.get_node(Role::target, pair * targets_per_pair + 1)};
+  }
+
+  void cut_all_power() {
+    cut_power(cluster.get_nodes(Role::host));
+    cut_power(get_targets(0));
+    cut_power(get_targets(1));
+  }
+
+  void interrupt_copy() {
+    ASSERT_TRUE(
+        simulator.run_until([&] { return named_counter<"move.copy_started"> > copy_count; }, 10s));
+    cut_all_power();
+  }
+
+  void interrupt_activation() {
+    ASSERT_TRUE(simulator.run_until(
+        [&] { return named_counter<"move.commit_started"> > commit_count; }, 10s));
+    cut_power(get_targets(1));
+    simulator.run_for(100ms);
+    cut_all_power();
+  }
+
+  void force_first_target(size_t index, VolumeId new_volume_id = {}) {
+    SimulatedCluster& pair = cluster.get_pair(index);
+    pair.get_observer().allow_rollback(never);
+    const auto shards = simulator.run_task(
+        force_primary(pair.get_controller_loop(), pair.get_config(),
+                      pair.get_config().targets.front().name, nullptr, {}, new_volume_id));
+    ASSERT_TRUE(shards) << shards.error().message;
+  }
+
+  void reset_source() {
+    for (ClusterNode* target : get_targets(0)) {
+      target->machine.get_disk().restore_snapshot({});
+    }
+    start_nodes(get_targets(0));
+    force_first_target(0, VolumeId{7});
+  }
+
+  void force_destination() {
+    start_nodes({get_targets(1).front()});
+    force_first_target(1);
+  }
+
+  // Returns the names in the destination after the settlement.
+  std::vector<std::string> restart_and_list_copies() {
+    start_nodes(get_targets(0));
+    start_nodes(get_targets(1));
+    start_nodes(cluster.get_nodes(Role::host));
+    std::ignore = list_disks(destination);
+    simulator.run_for(20s);
+    std::vector<std::string> names;
+    for (const DiskInfo& disk : list_disks(destination)) {
+      EXPECT_FALSE(disk.is_incoming);
+      names.push_back(disk.name);
+    }
+    return names;
+  }
+
+  // Returns the name of the copy.
+  std::string expect_unverified_copy() {
+    const std::vector<std::string> names = restart_and_list_copies();
+    EXPECT_EQ(names.size(), 1);
+    const std::string name = names.empty() ? "" : names.front();
+    EXPECT_TRUE(name.starts_with("vm.unverified-1-")) << name;
+    EXPECT_TRUE(list_disks(PairIndex{}).empty());
+    return name;
+  }
+
+  // A new VM reads every slot.
+  void verify_disk() {
+    tasks.spawn(run_vms());
+    stop_and_check();
+  }
+
+  const uint64_t copy_count = named_counter<"move.copy_started">;
+  const uint64_t commit_count = named_counter<"move.commit_started">;
+};
+
+// K790.
+TEST_P(RolledBackMove, UnfinishedCopyDoesNotBecomeTheDisk) {
+  ASSERT_NO_FATAL_FAILURE(interrupt_copy());
+  reset_source();
+  force_destination();
+  expect_unverified_copy();
+}
+
+TEST_P(RolledBackMove, CompleteCopySurvivesAResetOfTheSource) {
+  ASSERT_NO_FATAL_FAILURE(interrupt_activation());
+  reset_source();
+  const RenameDiskRequest request{expect_unverified_copy(), disk_name};
+  ASSERT_TRUE(simulator.run_task(send_request(0, request)));
+  verify_disk();
+}
+
+TEST_P(RolledBackMove, IntactSourceStaysTheDisk) {
+  ASSERT_NO_FATAL_FAILURE(seed % 2 == 0 ? interrupt_copy() : interrupt_activation());
+  force_destination();
+  EXPECT_EQ(restart_and_list_copies(), std::vector<std::string>());
+  verify_disk();
+}
+
 TEST_P(SingleMove, DiskStaysForAnOwnerWhoseHostHasJustJoined) {
   const HostEpoch epoch = fetch_vm_host_entry().epoch;
   crash_and_restart_vm_host();
@@ -361,6 +500,7 @@ TEST_P(InterruptedCommits, AttachmentResumesInThePairOfItsDisk) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SingleMove, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Seeds, RolledBackMove, testing::Values(2, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedCommits, testing::Values(1, 2, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultlessMoves, testing::Range<uint64_t>(0, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultyMoves,

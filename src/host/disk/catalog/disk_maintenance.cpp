@@ -261,15 +261,20 @@ Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name
   if (status = co_await exclude_snapshot_clients(snapshot_locks, *entry); !status) {
     co_return status;
   }
+  co_return co_await assign_name(*entry, std::move(new_name), std::move(cancellation));
+}
+
+Task<Status> DiskMaintenance::assign_name(CatalogEntry entry, std::string new_name,
+                                          Cancellation cancellation) {
   AdvisoryLockGuard creation_lock;
   co_await creation_lock.acquire(store_.get_volume(), make_creation_lock({new_name}), true);
-  if (status = co_await check_name_is_free(new_name); !status) {
+  if (Status status = co_await check_name_is_free(new_name); !status) {
     co_return status;
   }
-  if (status = co_await confirm_change(cancellation); !status) {
+  if (Status status = co_await confirm_change(cancellation); !status) {
     co_return status;
   }
-  co_return co_await catalog_.rename_entry(*entry, std::move(new_name));
+  co_return co_await catalog_.rename_entry(std::move(entry), std::move(new_name));
 }
 
 // A client sees one policy for its whole life, so no read is tracked under the shared one.

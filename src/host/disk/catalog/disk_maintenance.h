@@ -60,6 +60,8 @@ class DiskMaintenance {
   // Takes the open lock of a disk or a snapshot exclusively, or fails with ErrorCode::busy if that
   // is open or reserved.
   Task<Status> exclude_clients(AdvisoryLockGuard& open_lock, uint64_t id, std::string name);
+  // Replaces the stored entry by `entry` under `new_name`, in one transaction.
+  Task<Status> assign_name(CatalogEntry entry, std::string new_name, Cancellation cancellation);
   // Zeroes the rest of the disk's last extent, before that becomes readable or immutable.
   Task<Status> discard_tail(CatalogEntry entry);
   // Requires that no handle of it is open. The caller collects the layers of a layered entry.

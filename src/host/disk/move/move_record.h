@@ -22,6 +22,7 @@ struct MoveRecord {
   PairIndex source{};
   PairIndex destination{};
   uint64_t source_disk_id = 0;
+  uint64_t source_volume_epoch = 0;
   uint64_t destination_volume_epoch = 0;
 };
 

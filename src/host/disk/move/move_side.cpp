@@ -54,6 +54,7 @@ Task<Status> MoveSide::open_source(std::string name, MoveRecord record) {
   }
   co_await move_lock_.acquire(volume_, get_move_resource(entry_.id), LockMode::exclusive, true);
   record.source_disk_id = entry_.id;
+  record.source_volume_epoch = volume_.get_view().volume_epoch;
   entry->move = record;
   AdvisoryLockGuard creation_lock;
   co_await creation_lock.acquire(volume_, make_creation_lock({name}), true);
@@ -315,6 +316,13 @@ Task<Status> MoveSide::activate_entry() {
   entry.move.reset();
   const Status status = co_await catalog_.update_entry(entry);
   co_return status.map([&] { entry_ = entry; });
+}
+
+Task<Status> MoveSide::activate_renamed_entry(std::string new_name, Cancellation cancellation) {
+  CatalogEntry entry = std::exchange(entry_, {});
+  entry.move.reset();
+  return context_.maintenance.assign_name(std::move(entry), std::move(new_name),
+                                          std::move(cancellation));
 }
 
 Task<Status> MoveSide::delete_entry() {

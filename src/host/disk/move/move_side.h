@@ -81,8 +81,10 @@ class MoveSide {
   // `move_id`.
   Task<Result<bool>> try_lock_entry(uint64_t disk_id, std::string name, uint64_t move_id);
 
-  // These two require get_entry(). The first makes it an ordinary disk.
+  // These three require get_entry(). The first two make it an ordinary disk.
   Task<Status> activate_entry();
+  // `cancellation` confirms `new_name`, as for a creation.
+  Task<Status> activate_renamed_entry(std::string new_name, Cancellation cancellation);
   Task<Status> delete_entry();
   // Admits new clients again.
   Task<Status> close_disk();
