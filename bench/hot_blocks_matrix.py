@@ -46,7 +46,7 @@ def run_fencevol(*arguments: object) -> str:
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def count_callbacks(directory: Path) -> int:
+def count_recalls(directory: Path) -> int:
     targets = json.loads(run_fencevol("--config", directory / "cluster.toml", "statistics"))
     return sum(target["counters"]["lock.recall"] for target in targets)
 
@@ -66,17 +66,17 @@ def measure_cell(options: argparse.Namespace, pattern: str, host_count: int) -> 
         assert process.stderr is not None
         has_started = any(" measure " in line or " warm-up " in line for line in process.stderr)
         time.sleep(max(options.warmup - 0.1, 0) if has_started else 0)
-        initial_callback_count = count_callbacks(directory)
+        initial_recall_count = count_recalls(directory)
         error_output = process.stderr.read()
     if process.returncode != 0:
         raise SystemExit(f"pattern {pattern} on {host_count} hosts failed:\n{error_output}")
     (phase,) = json.loads(report_path.read_text())["phases"]
     latencies = phase["latency_ms"]
     p99 = max(latencies[name]["p99"] for name in OPERATION_CLASSES if name in latencies)
-    callback_count = count_callbacks(directory) - initial_callback_count
+    recall_count = count_recalls(directory) - initial_recall_count
     return (
         f"{phase['achieved_rate'] / 1000:.1f} {p99:.1f} {phase['host_fairness']:.2f} "
-        f"{callback_count / phase['completed_count']:.3f}"
+        f"{recall_count / phase['completed_count']:.3f}"
     )
 
 

@@ -104,6 +104,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 
 ## Tools and packaging
 
+- [libraries](libraries.md): Why protobuf, c-ares and libsmartcols are not used
 - [libvirt-hook](libvirt-hook.md): Carrying a token through libvirt's migrations and saved images
 - [local-cluster](local-cluster.md): Addresses and runtime directories of local clusters
 - [monitoring](monitoring.md): Metrics and the log limit

@@ -3,12 +3,10 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "protocol/nbd_wire.h"
+#include "protocol/nbd_negotiation.h"
 
 namespace fencevol::bench {
 namespace {
-
-constexpr uint32_t max_option_reply_size = 64 * kibibyte;
 
 uint16_t encode_command(Command command) {
   switch (command) {
@@ -115,54 +113,37 @@ Result<size_t> NbdConnection::parse_greeting(ByteView data) {
   if (data.size() < sizeof(nbd::Greeting)) {
     return 0;
   }
-  const auto greeting = nbd::load_structure<nbd::Greeting>(data);
-  if (greeting.magic != nbd::greeting_magic || greeting.version_magic != nbd::option_magic ||
-      (greeting.handshake_flags & nbd::handshake_flag_fixed_newstyle) == 0) {
+  if (!nbd::is_valid_greeting(nbd::load_structure<nbd::Greeting>(data))) {
     return make_error(ErrorCode::protocol_violation, "the greeting is not fixed newstyle NBD");
   }
-  const nbd::Big32 name_length = static_cast<uint32_t>(export_name_.size());
-  const nbd::Big16 information_request_count = 0;
-  const auto option_length = static_cast<uint32_t>(sizeof(name_length) + export_name_.size() +
-                                                   sizeof(information_request_count));
-  append_bytes(nbd::get_wire_bytes(nbd::ClientFlags{nbd::handshake_flag_fixed_newstyle}));
-  append_bytes(
-      nbd::get_wire_bytes(nbd::OptionHeader{.option = nbd::option_go, .length = option_length}));
-  append_bytes(nbd::get_wire_bytes(name_length));
-  append_bytes({reinterpret_cast<const uint8_t*>(export_name_.data()), export_name_.size()});
-  append_bytes(nbd::get_wire_bytes(information_request_count));
+  append_bytes(nbd::get_wire_bytes(nbd::client_flags));
+  append_bytes(nbd::encode_option(nbd::option_go, nbd::encode_export_query(export_name_)));
   phase_ = Phase::negotiation;
-  return sizeof(greeting);
+  return sizeof(nbd::Greeting);
 }
 
 Result<size_t> NbdConnection::parse_option_reply(ByteView data) {
-  if (data.size() < sizeof(nbd::OptionReplyHeader)) {
+  const std::optional<nbd::OptionReply> reply = nbd::parse_option_reply(data);
+  if (!reply) {
     return 0;
   }
-  const auto header = nbd::load_structure<nbd::OptionReplyHeader>(data);
-  if (header.magic != nbd::option_reply_magic || header.length > max_option_reply_size) {
+  const nbd::OptionReplyHeader& header = reply->header;
+  if (!reply->is_valid()) {
     return make_error(ErrorCode::protocol_violation, "option reply with magic {:#x} and length {}",
                       header.magic.value(), header.length.value());
   }
-  if (data.size() < sizeof(header) + header.length) {
-    return 0;
-  }
-  const ByteView payload = data.subspan(sizeof(header), header.length);
-  if ((header.type & nbd::reply_error_bit) != 0) {
+  if (reply->is_error()) {
     return make_error(
         header.type == nbd::reply_error_policy ? ErrorCode::stale : ErrorCode::unavailable,
         "NBD_OPT_GO failed with {:#x}: {}", header.type.value(),
-        std::string(payload.begin(), payload.end()));
+        std::string(reply->data.begin(), reply->data.end()));
   }
-  if (header.type == nbd::reply_info && payload.size() == sizeof(nbd::ExportInfo)) {
-    const auto information = nbd::load_structure<nbd::ExportInfo>(payload);
-    if (information.type == nbd::info_export) {
-      export_size_ = information.size;
-    }
-  } else if (header.type == nbd::reply_ack) {
+  export_size_ = reply->get_export_size().value_or(export_size_);
+  if (header.type == nbd::reply_ack) {
     phase_ = Phase::transmission;
     handler_.on_open(export_size_);
   }
-  return sizeof(header) + payload.size();
+  return reply->get_size();
 }
 
 Result<size_t> NbdConnection::parse_reply(ByteView data) {

@@ -235,13 +235,13 @@ class MetadataLoad {
   }
 
   void measure_phase(const char* name, HostOperation operation, uint32_t count) {
-    const uint64_t initial_callback_count = cluster_.fetch_counter("lock.recall");
+    const uint64_t initial_recall_count = cluster_.fetch_counter("lock.recall");
     const TimePoint start_time = runtime_->get_main_loop().get_time();
     const Histogram latencies = run_phase(operation, count);
     const double seconds = to_seconds(runtime_->get_main_loop().get_time() - start_time);
     const auto total = static_cast<double>(latencies.get_count());
     const double callbacks_per_operation =
-        static_cast<double>(cluster_.fetch_counter("lock.recall") - initial_callback_count) / total;
+        static_cast<double>(cluster_.fetch_counter("lock.recall") - initial_recall_count) / total;
     const double median_ms = to_milliseconds(latencies.compute_percentile(50));
     const double p99_ms = to_milliseconds(latencies.compute_percentile(99));
     const double max_ms = to_milliseconds(latencies.get_max());

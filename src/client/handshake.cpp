@@ -5,13 +5,12 @@
 #include "client/failure.h"
 #include "client/reply_reader.h"
 #include "protocol/application_wire.h"
+#include "protocol/nbd_negotiation.h"
 
 namespace fencevol::client {
 namespace {
 
 using nbd::get_wire_bytes;
-
-constexpr uint32_t max_option_reply_length = 64 * kibibyte;
 
 class ClientHandshake {
  public:
@@ -21,10 +20,10 @@ class ClientHandshake {
 
   void exchange_greeting() {
     const auto greeting = parse_structure<nbd::Greeting>(receive_bytes(sizeof(nbd::Greeting)));
-    if (greeting.magic != nbd::greeting_magic || greeting.version_magic != nbd::option_magic) {
+    if (!nbd::is_valid_greeting(greeting)) {
       throw Failure(FENCEVOL_ERROR_PROTOCOL, "the socket does not belong to an NBD server");
     }
-    send_bytes({get_wire_bytes(nbd::ClientFlags{nbd::handshake_flag_fixed_newstyle})});
+    send_bytes({get_wire_bytes(nbd::client_flags)});
   }
 
   // Promises are absolute times, so both processes must read the same clock. Returns the offset of
@@ -48,11 +47,7 @@ class ClientHandshake {
   }
 
   uint64_t open_disk(const std::string& name) {
-    const nbd::Big32 name_length = static_cast<uint32_t>(name.size());
-    const ByteView length_bytes = get_wire_bytes(name_length);
-    Bytes query(length_bytes.begin(), length_bytes.end());
-    query.insert(query.end(), name.begin(), name.end());
-    query.resize(query.size() + sizeof(nbd::Big16));  // No information requests.
+    const Bytes query = nbd::encode_export_query(name);
     const auto info =
         parse_structure<nbd::ExportInfo>(run_option(nbd::option_go, query, nbd::reply_info));
     if (info.type != nbd::info_export) {
@@ -73,13 +68,11 @@ class ClientHandshake {
 
   // Returns the data of the first reply of `reply_type`, or of all if `is_multipart`.
   Bytes run_option(uint32_t option, ByteView data, uint32_t reply_type, bool is_multipart = false) {
-    const nbd::OptionHeader request{.option = option, .length = static_cast<uint32_t>(data.size())};
-    send_bytes({get_wire_bytes(request), data});
+    send_bytes({nbd::encode_option(option, data)});
     for (Bytes result;;) {
       const auto header =
           parse_structure<nbd::OptionReplyHeader>(receive_bytes(sizeof(nbd::OptionReplyHeader)));
-      require_valid_reply(header.magic == nbd::option_reply_magic, "magic");
-      require_valid_reply(header.length <= max_option_reply_length, "length");
+      require_valid_reply(nbd::OptionReply{header, {}}.is_valid(), "magic or length");
       Bytes reply = receive_bytes(header.length);
       if ((header.type & nbd::reply_error_bit) != 0) {
         throw make_option_failure(option, header.type, {reply.begin(), reply.end()});

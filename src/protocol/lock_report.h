@@ -37,12 +37,12 @@ struct ReportedWaiter {
 };
 
 struct LockActivity {
-  uint64_t callback_count = 0;
+  uint64_t recall_count = 0;
   uint64_t direct_operation_count = 0;
 };
 
 inline uint64_t get_event_count(const LockActivity& activity) {
-  return activity.callback_count + activity.direct_operation_count;
+  return activity.recall_count + activity.direct_operation_count;
 }
 
 struct HotRange {

@@ -57,12 +57,6 @@ bool ShardState::is_replayed(HostId host, HostEpoch epoch) const {
   return found != hosts.end() && epoch <= found->second.replayed_epoch;
 }
 
-bool ShardState::contains(const LogPosition& other) const {
-  const auto next = std::ranges::upper_bound(epoch_starts, other.lsn, {}, &LogPosition::lsn);
-  return other.lsn == 0 || (other.lsn <= position.lsn && next != epoch_starts.begin() &&
-                            std::prev(next)->epoch == other.epoch);
-}
-
 const SlotState* ShardState::find_duplicate(const RequestId& id) const {
   const auto found = hosts.find(id.host);
   if (found == hosts.end() || found->second.slot_epoch != id.epoch ||

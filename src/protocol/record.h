@@ -179,9 +179,6 @@ struct ShardState {
   bool is_fenced(HostId host, HostEpoch epoch) const;
   bool is_replayed(HostId host, HostEpoch epoch) const;
 
-  // Whether the log includes the record at `other`. Every log includes the empty position.
-  bool contains(const LogPosition& other) const;
-
   // Returns the state of the request's slot if the request has taken effect, otherwise null.
   const SlotState* find_duplicate(const RequestId& id) const;
 

@@ -105,7 +105,7 @@ class OutageInjector:
         scenario.start_nodes(*hosts)
 
     def _lose_registry_of_running_host(self) -> None:
-        """The clean stop writes the registry again, so its loss excuses no error."""
+        """The clean stop writes the registry again, so its loss exempts no error."""
         scenario, host = self.scenario, self.generator.choice(self.scenario.hosts)
         scenario.record_fault("lose runtime directory", [host])
         scenario.lose_volatile_state(host)

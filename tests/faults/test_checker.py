@@ -153,7 +153,7 @@ def test_error_without_a_fence():
     assert find_promises(make_session("a", make_flush(1, result="EIO"))) == {"availability"}
 
 
-def test_later_fence_does_not_excuse_an_error():
+def test_later_fence_does_not_exempt_an_error():
     assert not find_promises(make_session("a", make_flush(49, result="EIO")), fences=[FENCE])
     early_error = make_session("a", make_flush(1, result="EIO"))
     assert find_promises(early_error, fences=[FENCE]) == {"availability"}
@@ -177,7 +177,7 @@ def test_host_may_refuse_a_process_that_has_the_disk_from_another_host(fault):
 
 
 @pytest.mark.parametrize("first_use_time, expected", [(1, set()), (55, {"availability"})])
-def test_lost_registry_excuses_only_earlier_clients_of_its_host(first_use_time, expected):
+def test_lost_registry_exempts_only_earlier_clients_of_its_host(first_use_time, expected):
     first = make_session("a", make_flush(first_use_time), disk="other")
     second = Session("a", "a", "disk", [make_request("open", 60, result=REFUSED)])
     assert find_promises(first, second, fences=[FENCE], registry_losses=[FENCE]) == expected
@@ -213,14 +213,14 @@ def test_fence_needs_a_long_and_recent_silence_of_its_host():
 
 
 @pytest.mark.parametrize("offset, violation_count", [(-0.1, 1), (0.1, 0)])
-def test_silence_excuses_no_fence_after_the_recovery(offset, violation_count):
+def test_silence_exempts_no_fence_after_the_recovery(offset, violation_count):
     recovery = HostInterval("cluster", FENCE.start + offset, FENCE.start + offset)
     history = History(fences=[FENCE], silences=[HostInterval("a", 46, 48)], recoveries=[recovery])
     assert len(list(check_fences(history))) == violation_count
 
 
 @pytest.mark.parametrize("commit", ["fua", "unlock", "clean_stop", "reopen"])
-def test_p1_later_fence_does_not_excuse_the_loss_of_a_committed_write(commit):
+def test_p1_later_fence_does_not_exempt_the_loss_of_a_committed_write(commit):
     requests = {
         "fua": [make_write(2, 2, first_cell=1, is_fua=True)], "unlock": [make_request("unlock", 2)]
     }
@@ -395,7 +395,7 @@ def test_successor_is_stale_only_if_its_predecessor_is_fenced_before_the_handove
 
 
 @pytest.mark.parametrize("start, expected", [(1, 2), (5.2, 0)])
-def test_failed_forced_attach_excuses_only_errors_of_earlier_attachments(start, expected):
+def test_failed_forced_attach_exempts_only_errors_of_earlier_attachments(start, expected):
     owner = make_attachment("a", "force_attach", 5, make_flush(9, result="EIO"))
     failed = make_attachment("b", "force_attach", start, result=REFUSED)
     assert len(check_history(History([owner, failed]))) == expected

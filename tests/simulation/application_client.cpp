@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "protocol/nbd_negotiation.h"
 
 namespace fencevol {
 namespace {
@@ -17,14 +18,11 @@ constexpr Duration unlimited_timeout = 1000h;
 Task<bool> ApplicationClient::open_disk(std::string name) {
   stream_ = get_loop().connect_local(process_.get_context().node.nbd_socket);
   stream_->set_handler(*this);
-  send_bytes(get_wire_bytes(nbd::ClientFlags{nbd::handshake_flag_fixed_newstyle}));
-  send_option(nbd::option_structured_reply, {});
-  send_option(nbd::option_applications,
-              get_wire_bytes(nbd::Big32{nbd::application_protocol_version}));
-  Bytes query{0, 0, 0, static_cast<uint8_t>(name.size())};
-  query.insert(query.end(), name.begin(), name.end());
-  query.resize(query.size() + sizeof(nbd::Big16));
-  send_option(nbd::option_go, query);
+  send_bytes(get_wire_bytes(nbd::client_flags));
+  send_bytes(nbd::encode_option(nbd::option_structured_reply));
+  send_bytes(nbd::encode_option(nbd::option_applications,
+                                get_wire_bytes(nbd::Big32{nbd::application_protocol_version})));
+  send_bytes(nbd::encode_option(nbd::option_go, nbd::encode_export_query(name)));
   co_return (co_await wait_for_reply(handshake_cookie, unlimited_timeout))->error == 0;
 }
 
@@ -97,18 +95,17 @@ size_t ApplicationClient::parse_message(ByteView data) {
 }
 
 size_t ApplicationClient::parse_option_reply(ByteView data) {
-  if (data.size() < sizeof(nbd::OptionReplyHeader)) {
+  const std::optional<nbd::OptionReply> reply = nbd::parse_option_reply(data);
+  if (!reply) {
     return 0;
   }
-  const auto header = load_structure<nbd::OptionReplyHeader>(data);
-  if (data.size() < sizeof(header) + header.length) {
-    return 0;
-  }
+  FENCEVOL_CHECK(reply->is_valid());
+  const nbd::OptionReplyHeader& header = reply->header;
   if (header.option == nbd::option_go && header.type != nbd::reply_info) {
     is_open_ = header.type == nbd::reply_ack;
     record_reply(handshake_cookie, {.error = is_open_ ? 0 : nbd::error_io});
   }
-  return sizeof(header) + header.length;
+  return reply->get_size();
 }
 
 size_t ApplicationClient::parse_chunk(ByteView data) {
@@ -133,12 +130,6 @@ size_t ApplicationClient::parse_chunk(ByteView data) {
     record_reply(header.cookie, {.value = value});
   }
   return sizeof(header) + header.length;
-}
-
-void ApplicationClient::send_option(uint32_t option, ByteView data) {
-  send_bytes(get_wire_bytes(
-      nbd::OptionHeader{.option = option, .length = static_cast<uint32_t>(data.size())}));
-  send_bytes(data);
 }
 
 void ApplicationClient::send_bytes(ByteView data) {

@@ -39,7 +39,6 @@ class ApplicationClient final : private StreamHandler {
   size_t parse_option_reply(ByteView data);
   size_t parse_chunk(ByteView data);
 
-  void send_option(uint32_t option, ByteView data);
   void send_bytes(ByteView data);
   void record_reply(uint64_t cookie, ApplicationReply reply);
 

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "protocol/attachment_wire.h"
+#include "protocol/nbd_negotiation.h"
 
 namespace fencevol {
 namespace {
@@ -88,41 +89,29 @@ size_t NbdClient::parse_greeting(ByteView data) {
   if (data.size() < sizeof(nbd::Greeting)) {
     return 0;
   }
-  FENCEVOL_CHECK(nbd::load_structure<nbd::Greeting>(data).magic == nbd::greeting_magic);
-  send_bytes(nbd::get_wire_bytes(nbd::ClientFlags{nbd::handshake_flag_fixed_newstyle}));
+  FENCEVOL_CHECK(nbd::is_valid_greeting(nbd::load_structure<nbd::Greeting>(data)));
+  send_bytes(nbd::get_wire_bytes(nbd::client_flags));
   state_ = State::options;
-  if (const auto length = static_cast<uint32_t>(attachment_request_.size()); length != 0) {
-    send_bytes(nbd::get_wire_bytes(
-        nbd::OptionHeader{.option = nbd::option_attachments, .length = length}));
-    send_bytes(attachment_request_);
+  if (!attachment_request_.empty()) {
+    send_bytes(nbd::encode_option(nbd::option_attachments, attachment_request_));
     return sizeof(nbd::Greeting);
   }
   if (use_structured_replies_) {
-    send_bytes(nbd::get_wire_bytes(nbd::OptionHeader{.option = nbd::option_structured_reply}));
+    send_bytes(nbd::encode_option(nbd::option_structured_reply));
   }
-  const auto name_length = static_cast<uint32_t>(export_name_.size());
-  send_bytes(
-      nbd::get_wire_bytes(nbd::OptionHeader{.option = nbd::option_go, .length = name_length + 6}));
-  send_bytes(nbd::get_wire_bytes(nbd::Big32(name_length)));
-  send_bytes(Bytes(export_name_.begin(), export_name_.end()));
-  send_bytes(nbd::get_wire_bytes(nbd::Big16(0)));
+  send_bytes(nbd::encode_option(nbd::option_go, nbd::encode_export_query(export_name_)));
   return sizeof(nbd::Greeting);
 }
 
 size_t NbdClient::parse_option_reply(ByteView data) {
-  if (data.size() < sizeof(nbd::OptionReplyHeader)) {
+  const std::optional<nbd::OptionReply> option_reply = nbd::parse_option_reply(data);
+  if (!option_reply) {
     return 0;
   }
-  const auto header = nbd::load_structure<nbd::OptionReplyHeader>(data);
-  FENCEVOL_CHECK(header.magic == nbd::option_reply_magic);
-  if (data.size() < sizeof(header) + header.length) {
-    return 0;
-  }
-  const ByteView payload = data.subspan(sizeof(header), header.length);
+  FENCEVOL_CHECK(option_reply->is_valid());
+  const auto& [header, payload] = *option_reply;
   if (header.type == nbd::reply_info) {
-    if (nbd::load_structure<nbd::Big16>(payload) == nbd::info_export) {
-      export_size_ = nbd::load_structure<nbd::ExportInfo>(payload).size;
-    }
+    export_size_ = option_reply->get_export_size().value_or(export_size_);
   } else if (header.option == nbd::option_attachments) {
     NbdReply& reply = get_request(handshake_cookie).reply;
     reply.data.insert(reply.data.end(), payload.begin(), payload.end());
@@ -141,7 +130,7 @@ size_t NbdClient::parse_option_reply(ByteView data) {
     }
     complete_request(handshake_cookie);
   }
-  return sizeof(header) + header.length;
+  return option_reply->get_size();
 }
 
 size_t NbdClient::parse_simple_reply(ByteView data) {

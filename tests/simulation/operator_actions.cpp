@@ -85,7 +85,8 @@ Task<> run_address_change(FaultContext& context, ClusterNode& node) {
       (node.role == Role::monitor ? config.monitors : config.targets)[node.index].address;
   std::string other_address =
       fmt::format("{}:{}", node.get_name(), 7001 + context.fault_log.size());
-  // A start can read a doubtful log for 5 s, so the node gets more time at each further address.
+  // A start can read a log with an unverified end for 5 s, so the node gets more time at each
+  // further address.
   for (size_t attempt_count = 1;; ++attempt_count) {
     node.process->kill_process();
     std::swap(address, other_address);

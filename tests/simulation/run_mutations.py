@@ -149,7 +149,7 @@ MUTATIONS = (
     Mutation(
         "I23-lost-commit-unnoticed",
         "src/target/fencing/log_verifier.cpp",
-        "log_.get_state().contains(position) &&",
+        "contains_position(log_.get_state(), position) &&",
         "",
         WRONG_DATA,
     ),

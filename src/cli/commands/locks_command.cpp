@@ -25,7 +25,7 @@ double get_rate(const ShardLockReport& report, uint64_t count) {
 }
 
 void add_rates(Json& entry, const ShardLockReport& report, const LockActivity& activity) {
-  entry["callbacks_per_second"] = get_rate(report, activity.callback_count);
+  entry["callbacks_per_second"] = get_rate(report, activity.recall_count);
   entry["direct_operations_per_second"] = get_rate(report, activity.direct_operation_count);
 }
 
@@ -93,7 +93,7 @@ Json list_shards(const Reports& reports) {
     Json entry{{"shard", report.shard},
                {"epoch", report.epoch},
                {"waiter_count", report.waiter_count},
-               {"callback_count", report.total_activity.callback_count},
+               {"callback_count", report.total_activity.recall_count},
                {"direct_operation_count", report.total_activity.direct_operation_count}};
     add_rates(entry, report, report.sampled_activity);
     shards.push_back(std::move(entry));
@@ -227,10 +227,10 @@ Task<Result<Json>> describe_pair_locks(AdminContext context, LockReportOptions o
   co_await names.load_names(context, *reports);
   LockActivity total;
   for (const ShardLockReport& report : *reports) {
-    total.callback_count += report.total_activity.callback_count;
+    total.recall_count += report.total_activity.recall_count;
     total.direct_operation_count += report.total_activity.direct_operation_count;
   }
-  co_return Json{{"callback_count", total.callback_count},
+  co_return Json{{"callback_count", total.recall_count},
                  {"direct_operation_count", total.direct_operation_count},
                  {"shards", list_shards(*reports)},
                  {"holders", list_holders(*reports)},

@@ -26,7 +26,7 @@ class AdvisoryClient {
 
   void send_reclaim();
   void resend_requests();
-  // Ignores application locks: their waits are unbounded, and no callback depends on them.
+  // Ignores application locks: their waits are unbounded, and no recall depends on them.
   bool has_pending_requests() const;
 
  private:

@@ -144,7 +144,7 @@ void LockClient::handle_recall(const LockRecall& recall) {
   }
   LockRights rights = recall.lock.rights;
   if (options_.has_widened_grants) {
-    // Returning the unused part of a widened grant saves the next host a callback per block.
+    // Returning the unused part of a widened grant saves the next host a recall per block.
     const BlockMask unused = ~(delegate_.get_cached_blocks(extent->index) |
                                (activity.pinned | activity.awaited).get_readable());
     rights = rights | LockRights{rights.shared.is_empty() ? BlockMask{} : unused, unused};

@@ -204,7 +204,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
     }
     return round.draft.take_decision();
   }
-  if (overtake_abandoned_views(round) || apply_override_rules(round)) {
+  if (renumber_cold_start(round) || apply_override_rules(round)) {
     return round.draft.take_decision();
   }
   if (settings.lease_timeout > view.max_lease_timeout) {

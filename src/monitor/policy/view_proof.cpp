@@ -336,7 +336,7 @@ void restore_from_logs(const Evidence& evidence, std::optional<TargetId> discard
 
 // The monitors are in service, so that view is of a history which a cold start has abandoned. Its
 // member adopts only a view that follows it.
-bool overtake_abandoned_views(PolicyRound& round) {
+bool renumber_cold_start(PolicyRound& round) {
   const Generation newest = round.evidence.member_cold_start;
   if (newest <= round.view.confirmed_cold_start) {
     return false;

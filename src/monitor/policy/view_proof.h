@@ -53,6 +53,6 @@ void restore_from_logs(const Evidence& evidence, std::optional<TargetId> discard
                        ViewDraft& draft);
 
 // Renumbers the cold start if a member has a view with a later one. Returns whether it did.
-bool overtake_abandoned_views(PolicyRound& round);
+bool renumber_cold_start(PolicyRound& round);
 
 }  // namespace fencevol

@@ -1,6 +1,7 @@
 #include "target/fencing/log_verifier.h"
 
 #include "base/counters.h"
+#include "target/replication/log_history.h"
 
 namespace fencevol {
 namespace {
@@ -21,7 +22,7 @@ LogVerifier::LogVerifier(ShardId shard, const PrimaryLog& log, const View& view)
 
 Status LogVerifier::check_position(const View& view, HostIdentity host, LogPosition position) {
   const bool is_unverified = view.is_unverified(shard_);
-  const bool is_contained = log_.get_state().contains(position) &&
+  const bool is_contained = contains_position(log_.get_state(), position) &&
                             (!is_unverified || (position.lsn != 0 && !has_partial_copy_));
   comparisons_[host.host] = {host.epoch, is_contained};
   if (!is_contained) {

@@ -1,4 +1,4 @@
-// Counts the callbacks and direct operations of a shard. It counts by range only while an operator
+// Counts the recalls and direct operations of a shard. It counts by range only while an operator
 // takes a sample, so at other times an event costs one increment and one branch.
 #pragma once
 
@@ -13,9 +13,7 @@ ReportedRange get_covering_range(const BlockSet& blocks);
 
 class ActivitySampler {
  public:
-  void record_callback(const BlockSet& blocks) {
-    record_event(blocks, &LockActivity::callback_count);
-  }
+  void record_recall(const BlockSet& blocks) { record_event(blocks, &LockActivity::recall_count); }
   void record_direct_operation(const BlockSet& blocks) {
     record_event(blocks, &LockActivity::direct_operation_count);
   }

@@ -5,7 +5,7 @@
 namespace fencevol {
 namespace {
 
-// One write to a cached block costs a callback and a new read on every host that reads it. Above
+// One write to a cached block costs a recall and a new read on every host that reads it. Above
 // this ratio that is cheaper than sending every read to the primary.
 constexpr uint64_t max_direct_reads_per_write = 512;
 

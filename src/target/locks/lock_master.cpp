@@ -7,7 +7,7 @@
 namespace fencevol {
 namespace {
 
-// Shared requests pass a waiter whose callback has been unanswered for this long.
+// Shared requests pass a waiter whose recall has been unanswered for this long.
 constexpr Duration slow_holder_timeout = 20ms;
 constexpr size_t free_slice_region_count = 256;
 constexpr Duration free_slice_interval = 500us;
@@ -170,7 +170,7 @@ void LockMaster::record_contention(const Waiter& waiter, const Queue* queue) {
     }
   }
   contended &= request.blocks.mask;
-  // Readers that arrive during one callback are one conflict, not one each.
+  // Readers that arrive during one recall are one conflict, not one each.
   if (queue != nullptr && request.mode == LockMode::shared) {
     contended -= queue->shared_blocks;
   }
@@ -201,7 +201,7 @@ void LockMaster::process_queue(ExtentIndex extent) {
     }
     if (is_first) {
       recall_conflicting_rights(*waiter, queue);
-      // After the callbacks, so that none of their send times exceeds it.
+      // After the recalls, so that none of their send times exceeds it.
       waiter->recall_time = std::min(waiter->recall_time, loop_.get_time());
     } else if (request.mode == LockMode::shared && !queue.recalls.empty()) {
       slow_holder_timer_->start_unless_pending(slow_holder_timeout);
@@ -285,14 +285,14 @@ void LockMaster::recall_conflicting_rights(const Waiter& waiter, Queue& queue) {
     needed = needed - recall->rights;
     if (!needed.is_empty()) {
       increment_counter<"lock.recall">();
-      sampler_.record_callback({request.blocks.extent, needed.get_readable()});
+      sampler_.record_recall({request.blocks.extent, needed.get_readable()});
       recall->rights = recall->rights | needed;
       sender_.send_message(holder, LockRecall{{request.blocks.extent, needed}});
     }
   });
 }
 
-// The callbacks to hosts that have passed the waiter do not count. Otherwise slow readers would let
+// The recalls to hosts that have passed the waiter do not count. Otherwise slow readers would let
 // each other pass without end.
 bool LockMaster::is_blocked_by_slow_holder(const Waiter& waiter, const Queue& queue) const {
   return std::ranges::any_of(queue.recalls, [&](const PendingRecall& recall) {

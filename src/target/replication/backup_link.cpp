@@ -22,7 +22,7 @@ BackupLink::BackupLink(ReplicaCore& core, BlockRepairer& repairer, const Shippin
       health_(core),
       erase_guard_(core, repairer, peer),
       planner_(core, erase_guard_, peer),
-      is_required_(is_in_sync(core.get_entry(), peer)),
+      is_required_(core.get_entry().is_in_sync(peer)),
       stable_since_(core.get_time()) {
   open_connection();
 }
@@ -46,7 +46,7 @@ Lsn BackupLink::get_commit_limit() const {
 
 std::optional<TimePoint> BackupLink::get_stable_since() const {
   if (state_ != State::streaming || is_peer_stopping_ || health_.get_failure() ||
-      core_.should_exclude_slow_peer(peer_) || !is_in_sync(core_.get_entry(), peer_)) {
+      core_.should_exclude_slow_peer(peer_) || !core_.get_entry().is_in_sync(peer_)) {
     return std::nullopt;
   }
   return stable_since_;
@@ -68,7 +68,7 @@ std::optional<ShardChange> BackupLink::get_change() const {
     }
     return core_.make_exclusion(peer_, ExclusionReason::peer_drained);
   }
-  if (!is_in_sync(core_.get_entry(), peer_) &&
+  if (!core_.get_entry().is_in_sync(peer_) &&
       acknowledged_lsn_ >= std::max(get_committed_lsn(), join_lsn_)) {
     return ShardChange{.kind = ShardChangeKind::add_peer,
                        .revision = core_.get_entry().revision,
@@ -253,7 +253,7 @@ void BackupLink::start_streaming(Lsn peer_lsn) {
 }
 
 void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
-  if (acknowledgement.is_stopping != is_peer_stopping_ || !is_in_sync(core_.get_entry(), peer_)) {
+  if (acknowledgement.is_stopping != is_peer_stopping_ || !core_.get_entry().is_in_sync(peer_)) {
     core_.schedule_update();
   }
   health_.record_acknowledgement(acknowledgement, is_required_, !shipping_.records.empty());
@@ -319,7 +319,7 @@ void BackupLink::send_keepalive() {
 }
 
 void BackupLink::on_revision_change() {
-  const bool is_peer_in_sync = is_in_sync(core_.get_entry(), peer_);
+  const bool is_peer_in_sync = core_.get_entry().is_in_sync(peer_);
   // The new revision voids every earlier add_peer request, so the peer need not be awaited.
   if (is_required_ && !is_peer_in_sync) {
     core_.record_event("exclusion", peer_, "the primary continues without it");

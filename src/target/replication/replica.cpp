@@ -317,7 +317,7 @@ void Replica::update_state() {
 
 void Replica::fill_backup_report(ShardReport& report) {
   const TargetId primary = core_.get_entry().primary;
-  if (!is_replica(core_.get_entry(), core_.get_self())) {
+  if (!core_.get_entry().is_replica(core_.get_self())) {
     return;
   }
   if (!core_.is_self_in_sync()) {

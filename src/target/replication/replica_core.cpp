@@ -4,14 +4,6 @@
 
 namespace fencevol {
 
-bool is_replica(const ShardEntry& entry, TargetId target) {
-  return std::ranges::find(entry.replicas, target) != entry.replicas.end();
-}
-
-bool is_in_sync(const ShardEntry& entry, TargetId target) {
-  return std::ranges::find(entry.in_sync, target) != entry.in_sync.end();
-}
-
 void ReplicaCore::record_event(std::string kind, TargetId subject,
                                const std::string& detail) const {
   context.events.record_event(std::move(kind), get_target_name(subject),

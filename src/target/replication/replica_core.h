@@ -11,9 +11,6 @@
 
 namespace fencevol {
 
-bool is_replica(const ShardEntry& entry, TargetId target);
-bool is_in_sync(const ShardEntry& entry, TargetId target);
-
 // Guards callbacks that cannot be cancelled: they capture get_observer() and test expired().
 class LifetimeToken {
  public:
@@ -43,7 +40,7 @@ struct ReplicaCore {
   const std::string& get_target_name(TargetId target) const {
     return view->get_target(target).name;
   }
-  bool is_self_in_sync() const { return view && is_in_sync(get_entry(), get_self()); }
+  bool is_self_in_sync() const { return view && get_entry().is_in_sync(get_self()); }
   Sender make_sender() const { return {get_self(), member.get_incarnation(), *view}; }
   ShardChange make_exclusion(TargetId peer, ExclusionReason reason) const;
   // The view marks `peer` as slow, and the volume can continue without it.

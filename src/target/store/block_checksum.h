@@ -10,8 +10,8 @@
 namespace fencevol {
 
 // Whoever can compute the checksum can give two blocks the same one, and the stale contents of a
-// location then pass for a write that never reached it. So the key is secret. Replicas compare
-// these checksums, so they share it through View::checksum_key.
+// location then be misidentified as a write that never reached it. So the key is secret. Replicas
+// compare these checksums, so they share it through View::checksum_key.
 class BlockChecksum {
  public:
   // Format version 3 had this key, and so has a new store until it sees a view.

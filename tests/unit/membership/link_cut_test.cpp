@@ -32,7 +32,7 @@ TEST_F(LinkCut, OfOneHostFencesNobody) {
   }
 }
 
-TEST_F(LinkCut, StalledCommitsDoNotExcuseADeadHost) {
+TEST_F(LinkCut, StalledCommitsDoNotExemptADeadHost) {
   for (const NodeConfig& target : config.targets) {
     get_target(target.name).commit_stall = 1s;
     get_target(target.name).send_reports();

@@ -324,7 +324,7 @@ class UncommittedProposalTest : public MemberTest {
   std::string leader_;
 };
 
-TEST_F(UncommittedProposalTest, OutageExcusesAnUnresponsiveHost) {
+TEST_F(UncommittedProposalTest, OutageExemptsAnUnresponsiveHost) {
   report_unresponsive_host(1s);
   simulator.run_for(5s);
   report_unresponsive_host(0s);
@@ -347,7 +347,7 @@ TEST_F(UncommittedProposalTest, OutageRestartsTheSilenceTimer) {
 }
 
 // Otherwise slow monitor disks would keep such a host for ever.
-TEST_F(UncommittedProposalTest, DoesNotItselfExcuseAnUnresponsiveHost) {
+TEST_F(UncommittedProposalTest, DoesNotItselfExemptAnUnresponsiveHost) {
   report_unresponsive_host(0s);
   simulator.run_for(5s);
   commit_proposal();

@@ -176,7 +176,7 @@ TEST_F(PolicyTest, FencedNeedsEveryShardAndTheLease) {
   EXPECT_EQ(get_entry().committed_floor.lsn, 101U);
 }
 
-TEST_F(PolicyTest, UnresponsiveHostIsExcusedWhileAnyShardStalls) {
+TEST_F(PolicyTest, UnresponsiveHostIsExemptWhileAnyShardStalls) {
   get_report(primary).fencing.unresponsive_hosts = {first_host};
   get_reports(primary)[1].commit_stall = 1s;
   EXPECT_FALSE(run_policy(60s));
@@ -228,7 +228,7 @@ TEST_F(PolicyTest, AFewLateHostsOfManyExtendOnlyTheirOwnTimeouts) {
   EXPECT_EQ(view.hosts[0].state, HostState::fencing);
 }
 
-TEST_F(PolicyTest, SlowClusterExcusesASilentHostButNoDisconnectedOne) {
+TEST_F(PolicyTest, SlowClusterExemptsASilentHostButNoDisconnectedOne) {
   get_report(primary).fencing.awaited_hosts = {first_host};
   heartbeats[3].scheduling_delay = heartbeats[4].scheduling_delay = 3s;
   evidence.hosts[0].presence.silence = 14s;
@@ -256,7 +256,7 @@ TEST_F(PolicyTest, UnresponsiveHostThatReachesNoShardOfATargetIsFencedAtOnce) {
   EXPECT_EQ(view.hosts[0].state, HostState::fencing);
 }
 
-TEST_F(PolicyTest, UnresponsiveHostIsExcusedAfterALongHandOver) {
+TEST_F(PolicyTest, UnresponsiveHostIsExemptAfterALongHandOver) {
   get_report(primary).fencing.unresponsive_hosts = {first_host};
   get_reports(primary)[1].change = ShardChange{.kind = ShardChangeKind::hand_over};
   for (const TimePoint end = evidence.now + 5s; evidence.now < end; evidence.now += 50ms) {
@@ -268,7 +268,7 @@ TEST_F(PolicyTest, UnresponsiveHostIsExcusedAfterALongHandOver) {
   EXPECT_EQ(view.hosts[0].state, HostState::fencing);
 }
 
-TEST_F(PolicyTest, UnresponsiveHostIsExcusedAfterAPauseOfTheLeader) {
+TEST_F(PolicyTest, UnresponsiveHostIsExemptAfterAPauseOfTheLeader) {
   evidence.now += 900ms;
   get_report(primary).fencing.unresponsive_hosts = {first_host};
   EXPECT_FALSE(run_policy(1400ms));

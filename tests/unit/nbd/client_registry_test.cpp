@@ -192,7 +192,7 @@ TEST_F(ClientRegistryTest, LossWithoutAReliableSummaryMakesEveryOlderProcessStal
   }
 }
 
-TEST_F(ClientRegistryTest, LostSummaryVouchesForNoFile) {
+TEST_F(ClientRegistryTest, LostSummaryValidatesNoFile) {
   const Bytes old_file = get_file();
   const ProcessIdentity client = start_client();
   get_file() = old_file;

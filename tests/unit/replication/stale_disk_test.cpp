@@ -246,7 +246,7 @@ TEST_F(StaleDisk, UnchangedShardsOfAnOldCopyDoNotContinueAlone) {
   cluster_.verify_blocks();
 }
 
-TEST_F(StaleDisk, PeerWithAnObsoleteViewCannotVouchForAnOldCopy) {
+TEST_F(StaleDisk, PeerWithAnObsoleteViewCannotValidateAnOldCopy) {
   SimulatedNetwork& network = cluster_.get_network();
   network.isolate_machine(cluster_.get_machine(1));
   EXPECT_TRUE(cluster_.wait_until([&] { return cluster_.get_entry(0).in_sync.size() == 1; }));

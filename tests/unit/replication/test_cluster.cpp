@@ -226,7 +226,7 @@ bool TestCluster::is_healthy() {
     const auto is_settled = [&](const ReplicaStatistics& statistics) {
       const ShardReport& report = statistics.report;
       const ShardEntry& entry = view.get_shard(report.shard);
-      return !is_in_sync(entry, static_cast<TargetId>(target)) ||
+      return !entry.is_in_sync(static_cast<TargetId>(target)) ||
              (report.revision == entry.revision && report.role >= ReplicaRole::backup &&
               !report.change && report.waiting_reason.empty());
     };

@@ -29,7 +29,7 @@ TEST(BlockerTracker, ASilentOrStuckHostIsUnresponsive) {
   EXPECT_TRUE(is_reported_unresponsive(false, true));
 }
 
-TEST(BlockerTracker, ReclaimsExcuseAStuckHostOnlyUntilTheStallTimeout) {
+TEST(BlockerTracker, ReclaimsExemptAStuckHostOnlyUntilTheStallTimeout) {
   constexpr HostId host{0};
   BlockerTracker tracker(1500ms, 15s);
   for (Duration elapsed{}; elapsed < 20s; elapsed += 1s) {

@@ -11,6 +11,7 @@
 
 #include "base/codec.h"
 #include "known_bugs/known_bug.h"
+#include "target/replication/log_history.h"
 #include "target/store/checksummed_value.h"
 #include "unit/store/store_harness.h"
 
@@ -80,7 +81,7 @@ TEST_F(StoreVersion1, OpensWithItsStatesAndItsUncommittedTail) {
     EXPECT_TRUE(get_shard(1).get_committed_state().is_fenced(HostId{2}, HostEpoch{7}));
     EXPECT_EQ(get_shard(1).get_committed_state().position.lsn, 22U);
     const ShardState& installed = get_shard(2).get_committed_state();
-    EXPECT_TRUE(installed.contains({ShardEpoch{3}, 90}));
+    EXPECT_TRUE(contains_position(installed, {ShardEpoch{3}, 90}));
     EXPECT_TRUE(installed.is_fenced(HostId{1}, HostEpoch{4}));
   }
   commit_record(1, ShardQuota{100, 100});

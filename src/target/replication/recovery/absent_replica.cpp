@@ -49,7 +49,7 @@ void AbsentReplica::on_request(PeerConnectionId id, const PeerRequest& request) 
     peer_capacity_ = hello->data_capacity;
     is_peer_verified_ = hello->is_copy_verified;
   }
-  if (hello != nullptr && !is_in_sync(entry, member_.get_target_id()) &&
+  if (hello != nullptr && !entry.is_in_sync(member_.get_target_id()) &&
       !std::exchange(hello_time_, context_.loop.get_time())) {
     on_replaceable_();
   }

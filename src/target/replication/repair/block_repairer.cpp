@@ -133,7 +133,7 @@ Task<bool> BlockRepairer::fetch_from_peer(TargetId peer, const VersionProof& pro
   if (copies) {
     co_await wait_for_commit(copies->position);
   }
-  const bool is_peer_in_sync = is_in_sync(core_.get_entry(), peer);
+  const bool is_peer_in_sync = core_.get_entry().is_in_sync(peer);
   if (!copies || !is_well_formed(*copies, missing) || !proof.is_valid()) {
     recovered.unreadable = missing;
     co_return !is_peer_in_sync;

@@ -71,7 +71,7 @@ Task<ScrubReport> Scrubber::run_pass(Pace pace) {
   co_await await_callback([&](auto done) { core_.store.rewrite_structures(std::move(done)); });
   for (std::optional<ExtentIndex> start = 0; start;) {
     if (!core_.is_self_in_sync()) {
-      report.is_complete = core_.view && !is_replica(core_.get_entry(), core_.get_self());
+      report.is_complete = core_.view && !core_.get_entry().is_replica(core_.get_self());
       co_return report;
     }
     const ChangedExtents part = core_.store.scan_changed_extents(0, *start);

@@ -2,7 +2,7 @@
 //
 // Copied data shares the source's thread and the joiner's log with the foreground. While the shard
 // is busy, a small window bounds the latency that the copy adds. An overload would then stop the
-// copy, so it is also entitled to a share of the bytes that the foreground commits. Each block that
+// copy, so it also gets a share of the bytes that the foreground commits. Each block that
 // the shard gains entitles it to two in all, so it ends within about twice the initial live blocks.
 #pragma once
 

@@ -23,7 +23,7 @@ Task<> EraseGuard::verify_without_peer(Verification& verification) {
 }
 
 bool EraseGuard::is_peer_closing_intact_store() const {
-  return is_in_sync(core_.get_entry(), peer_) && core_.view->is_out_of_service(peer_) &&
+  return core_.get_entry().is_in_sync(peer_) && core_.view->is_out_of_service(peer_) &&
          core_.view->get_target(peer_).store_condition == StoreCondition::lost;
 }
 

@@ -687,8 +687,8 @@ class LogReader {
   std::set<Location> unreadable_locations_;  // In any read of the replay.
   std::set<Location> zero_locations_;        // The subset that has a sector of zeros.
   bool has_read_error_ = false;
-  // Format version 3 stores zeros, so its log has a doubtful end unless a marker proves it. Earlier
-  // versions have no markers.
+  // Format version 3 stores zeros, so its log has an unverified end unless a marker proves it.
+  // Earlier versions have no markers.
   bool are_zeros_unreadable_ = false;
   std::set<SegmentIndex> replayed_segments_;
   std::optional<KnownPositions> known_positions_;
