@@ -46,3 +46,7 @@ message that the first reset interrupts. Counting the running session instead re
 still got no answer within 30 s in 10 of 10 runs. But `test_resets_do_not_block_a_write_back` is **looser** than the expected failure that it replaces. It allows 120 s instead of 12 s, and ten runs took 13.0 to 17.1 s.
 With its fence timeouts, its check for a fence is all but void. The old limits are not restored, because they fail: the split bounds the wait, but the stall and the fence on a busy machine remain open.
 `RepeatedResets.OfAllHostsDoNotBlockAWriteBack` checks for a fence in the simulator.
+
+**A fixed schedule of losses.** With random losses of 60%, `test_packet_loss_fences_nobody` came to show the fence in only one run of 15. At 70%, 7 of 8 fences were for "no progress", with the
+lease held: all connections to one target were silent together. The test now produces that: each connection to a target loses 12 consecutive data segments of every 20. Handshakes, acknowledgments and
+heartbeats pass, so the execution is not that of a cut. The host was fenced in 30 of 30 runs, with ten clusters on four cores, and in 0 of 4 with one lost segment of every 20.

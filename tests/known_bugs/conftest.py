@@ -3,8 +3,7 @@
 import pytest
 from _pytest.runner import runtestprotocol
 
-# The rarest bug, the fence of K55 under packet loss, occurs in about one attempt of 15.
-MAX_ATTEMPT_COUNT = 80
+MAX_ATTEMPT_COUNT = 10
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -1,7 +1,8 @@
 """K55: faults of the network fence a healthy host, or block the waiters for its locks."""
 
+import collections
 import contextlib
-import random
+import itertools
 import subprocess
 import time
 
@@ -11,10 +12,8 @@ import pytest
 from clients import connect_handle
 from harness import KIB, MIB
 from known_bug import expect_bug, report_bug_if, start_saved_write, wait_for_reply
-from packet_filter import SERVER_NAMES, create_packet_filter, make_link_settings
-from test_repeated_resets import SLOW_LINK, create_networks, reset_until_answered
-
-pytestmark = expect_bug("K55", is_deterministic=False)
+from packet_filter import create_packet_filter, make_link_settings
+from test_repeated_resets import SLOW_LINK, TARGET_NAMES, create_networks, reset_until_answered
 
 IDLE_FENCE_TIMEOUT = 4
 
@@ -35,15 +34,34 @@ def write_random_blocks(host, disk):
             process.kill()
 
 
+def make_burst_loss(lost_count, period):
+    """Drops the first `lost_count` of every `period` data segments of each TCP connection.
+
+    Handshakes and acknowledgments pass, so the link differs from a cut one.
+    """
+    segment_counts = collections.defaultdict(itertools.count)
+
+    def is_dropped(packet):
+        segment = packet[4 * (packet[0] & 0xF):]
+        ports, header_size = segment[:4], 4 * (segment[12] >> 4)
+        return len(segment) > header_size and next(segment_counts[ports]) % period < lost_count
+
+    return is_dropped
+
+
+@expect_bug("K55", is_deterministic=True)
 def test_packet_loss_fences_nobody(unstarted_cluster):
+    """host-0 keeps its lease, and loses 60% of the data segments that it sends to the targets."""
     cluster = unstarted_cluster
     with create_packet_filter(mtu=1500) as packet_filter, contextlib.ExitStack() as stack:
-        cluster.start_cluster(host_count=3, settings=make_link_settings(["host-0"], SERVER_NAMES))
+        cluster.start_cluster(host_count=3, settings=make_link_settings(["host-0"], TARGET_NAMES))
         disk = cluster.create_disk(16 * MIB, is_shared=True)
-        for host in cluster.hosts:
-            stack.enter_context(write_random_blocks(host, disk))
-        deadline = time.monotonic() + 25
-        with packet_filter.drop_packets(lambda _: random.random() < 0.6):
+        holder = connect_handle(cluster.hosts[0], disk)
+        holder.pwrite(b"\x01" * 16 * MIB, 0, nbd.CMD_FLAG_FUA)
+        with packet_filter.drop_packets(make_burst_loss(lost_count=12, period=20)):
+            for host in cluster.hosts:
+                stack.enter_context(write_random_blocks(host, disk))
+            deadline = time.monotonic() + 25
             while time.monotonic() < deadline:
                 time.sleep(0.5)
                 check_no_fence(cluster)
@@ -54,6 +72,7 @@ def networks(unstarted_cluster):
     yield from create_networks(unstarted_cluster, [f"idle_fence_timeout={IDLE_FENCE_TIMEOUT}s"])
 
 
+@expect_bug("K55", is_deterministic=False)
 def test_resets_of_all_hosts_do_not_block_a_waiter(unstarted_cluster, networks):
     """host-1 writes a block of host-0's read, whose reply takes longer than a connection lasts."""
     cluster = unstarted_cluster
