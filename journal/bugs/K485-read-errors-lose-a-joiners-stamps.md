@@ -27,3 +27,5 @@ rewritten extent was not built: a full copy counts every extent as rewritten, so
 **Limit.** While the targets convert their checksums after an upgrade, equal blocks can differ in them, and count as outdated.
 
 **Tests.** `test_forced_joiner_with_unreadable_stamps_keeps_its_current_blocks`, `UnknownStamps` and `UnreadableStamps`.
+With the default shards, the copy has not reached every shard's stamps when the source dies. Those extents are then reported as lost
+(`test_shards_whose_stamps_were_not_copied_yet_return_no_wrong_data`), because no target has their stamps.
