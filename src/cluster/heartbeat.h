@@ -22,6 +22,9 @@ constexpr Duration add_drift_margin(Duration duration) {
   return duration + duration / 8;
 }
 
+// A delay of a host counts as recent for one to two of these periods.
+constexpr Duration delay_period = 5s;
+
 // Returns the name in `view`, which may be null, or else in the configuration file.
 inline std::string get_monitor_name(const View* view, const ClusterConfig& cluster,
                                     MonitorId monitor) {
@@ -51,6 +54,7 @@ struct HostHeartbeat {
   bool has_promised_lease = false;
   // The newest View::last_move on the host's disk. Empty until the disk has been read.
   std::optional<RecordedView> last_move;
+  Duration monitor_round_trip{};  // As in TargetHeartbeat, but zero if it is unknown.
 };
 
 struct TargetHeartbeat {

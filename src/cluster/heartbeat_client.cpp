@@ -11,7 +11,6 @@
 namespace fencevol {
 namespace {
 
-constexpr Duration scheduling_delay_period = 5s;
 // A monitor that has been silent for this many ticks gets the heartbeats through the others.
 constexpr uint32_t relay_tick_count = 2;
 // The backoff of a link ends once its monitor has answered without a gap for this long.
@@ -129,7 +128,7 @@ void HeartbeatClient::run_tick() {
   timer_->start(is_batched ? multiplexers_->get_tick_delay(get_tick_interval())
                            : get_tick_interval());
   const TimePoint now = context_.loop.get_time();
-  record_scheduling_delay(now - last_tick_time_.value_or(now) - get_tick_interval());
+  scheduling_delays_.record_sample(now - last_tick_time_.value_or(now) - get_tick_interval(), now);
   last_tick_time_ = now;
   const bool was_stuck = std::exchange(is_stuck_, !probe_served_loops());
   if (is_stuck_) {
@@ -155,18 +154,10 @@ bool HeartbeatClient::probe_served_loops() {
     if (tick_count == 0) {
       served.loop.post([&served] { served.probe_tick_count = 0; });
     }
-    record_scheduling_delay(tick_count * get_tick_interval());
+    scheduling_delays_.record_sample(tick_count * get_tick_interval(), context_.loop.get_time());
     is_responsive = is_responsive && tick_count < stuck_tick_count;
   }
   return is_responsive;
-}
-
-void HeartbeatClient::record_scheduling_delay(Duration delay) {
-  if (const TimePoint now = context_.loop.get_time(); now >= delay_period_end_) {
-    delay_period_end_ = now + scheduling_delay_period;
-    scheduling_delays_ = {Duration{}, scheduling_delays_[0]};
-  }
-  scheduling_delays_[0] = std::max(scheduling_delays_[0], delay);
 }
 
 void HeartbeatClient::maintain_link(MonitorId monitor) {
@@ -328,16 +319,19 @@ void HeartbeatClient::send_heartbeats() {
                 .sequence = ++sequence_,
                 .send_time = now.time_since_epoch(),
                 .lease_timeout = context_.node.settings.lease_timeout,
-                .scheduling_delay = std::ranges::max(scheduling_delays_),
+                .scheduling_delay = scheduling_delays_.get_maximum(),
                 .view_version = view_ ? view_->version : 0,
                 .confirmed_cold_start = view_ ? view_->confirmed_cold_start : Generation{}};
   auto& heartbeat = std::get<Heartbeat>(message);
+  const Duration round_trip = compute_majority_round_trip(now);
   {
     const std::scoped_lock lock(mutex_);
     heartbeat.member = content_.member;
     if (auto* target = std::get_if<TargetHeartbeat>(&heartbeat.member)) {
       target->adopted_view_id = get_adopted_view_id();
-      target->monitor_round_trip = compute_majority_round_trip(now);
+      target->monitor_round_trip = round_trip;
+    } else if (round_trip != Duration::max()) {
+      std::get<HostHeartbeat>(heartbeat.member).monitor_round_trip = round_trip;
     }
     heartbeat.is_urgent = std::exchange(is_urgent_, false);
     if (content_.lease) {

@@ -12,6 +12,7 @@
 #include "cluster/multiplexing/multiplexer.h"
 #include "cluster/renewable_lease.h"
 #include "protocol/connection.h"
+#include "runtime/loop/recent_maximum.h"
 #include "runtime/net/spare_streams.h"
 
 namespace fencevol {
@@ -89,7 +90,6 @@ class HeartbeatClient {
 
   void run_tick();
   bool probe_served_loops();
-  void record_scheduling_delay(Duration delay);
   void maintain_link(MonitorId monitor);
   void check_connection(MonitorId monitor);
   void connect_monitor(MonitorId monitor, bool has_majority);
@@ -137,9 +137,7 @@ class HeartbeatClient {
   std::unique_ptr<Timer> timer_;
   uint64_t sequence_ = 0;
   std::optional<TimePoint> last_tick_time_;
-  // The longest of the current period, which ends at `delay_period_end_`, and of the previous one.
-  std::array<Duration, 2> scheduling_delays_{};
-  TimePoint delay_period_end_;
+  RecentMaximum scheduling_delays_{delay_period};
   bool is_stuck_ = false;
 };
 

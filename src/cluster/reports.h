@@ -171,6 +171,7 @@ struct HostShardReport {
   bool is_reachable = true;        // False after target_timeout without a message of the primary.
   // False after a quarter of that, so the monitors know it when the targets' timeouts expire.
   bool is_answering = true;
+  uint32_t recovery_count = 0;  // How often a message has made the primary reachable again.
 };
 
 struct StaleAttachment {

@@ -122,3 +122,23 @@ def test_late_hosts_extend_the_fence_timeout_of_a_paused_holder(unstarted_cluste
         assert not is_completed_during_pause(holder, lambda: reader.pread(4, 0), timeout=3)
         assert reader.pread(4, 0) == b"data"
         assert cluster.list_events("fencing") == []
+
+
+def test_hosts_that_pause_together_are_not_fenced(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=5)
+    host, holder, *other_hosts = cluster.hosts
+    disk = cluster.create_disk(is_shared=True)
+    with open_disk(holder, disk) as writer, open_disk(host, disk) as reader:
+        writer.pwrite(b"data", 0)
+        output = nbd.Buffer(4)
+        for paused_host in [holder, *other_hosts]:
+            paused_host.pause_process()
+        cookie = reader.aio_pread(output, 0)
+        time.sleep(3)
+        for paused_host in [holder, *other_hosts]:
+            paused_host.resume_process()
+        while not reader.aio_command_completed(cookie):
+            reader.poll(-1)
+        assert output.to_bytearray() == b"data"
+        assert cluster.list_events("fencing") == []

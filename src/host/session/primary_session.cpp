@@ -144,7 +144,8 @@ bool PrimarySession::has_recent_message() const {
 HostShardReport PrimarySession::get_report() const {
   const bool has_working_path = get_lost_large_ping_count() < max_lost_large_ping_count;
   return {epoch_, committed_position_, has_working_path && has_recent_message(),
-          has_working_path && get_silence() < context_.node.settings.target_timeout / 4};
+          has_working_path && get_silence() < context_.node.settings.target_timeout / 4,
+          recovery_count_};
 }
 
 int PrimarySession::get_lost_large_ping_count() const {
@@ -179,7 +180,7 @@ void PrimarySession::connect(std::unique_ptr<Stream> stream) {
       });
   // On a slow link, one reply can take longer than silence_timeout.
   connection_->set_partial_frame_handler([this] {
-    unanswered_ping_count_ = 0;
+    end_silence();
     keep_connection();
   });
   connection_->send({identity_.epoch, epoch_,
@@ -206,6 +207,14 @@ void PrimarySession::keep_connection() {
   spare_streams_.stop_attempts();
 }
 
+// A path that drops large packets welcomes each new session, and recovers no more than a cut one.
+void PrimarySession::end_silence() {
+  if (unanswered_ping_count_ > 1 && !has_recent_message() && get_lost_large_ping_count() == 0) {
+    ++recovery_count_;
+  }
+  unanswered_ping_count_ = 0;
+}
+
 void PrimarySession::handle_message(const PrimaryMessage& message) {
   connection_->get_stream().take_input_activity();  // What remains is part of a later message.
   const bool is_paused = std::holds_alternative<PauseNotice>(message);
@@ -215,7 +224,7 @@ void PrimarySession::handle_message(const PrimaryMessage& message) {
   if (is_paused) {
     return;
   }
-  unanswered_ping_count_ = 0;
+  end_silence();
   if (std::holds_alternative<Pong>(message)) {
     disconnect_count_ = handshake_timeout_count_ = 0;
   } else if (std::holds_alternative<StallNotice>(message)) {

@@ -53,6 +53,7 @@ class PrimarySession final : public PrimarySender {
   void open_standby_streams();
   void disconnect();
   void keep_connection();
+  void end_silence();
   void handle_message(const PrimaryMessage& message);
   bool needs_spare_stream() const;
   bool can_skip_ping();
@@ -81,6 +82,7 @@ class PrimarySession final : public PrimarySender {
   TimePoint next_standby_time_;
   // Time is counted in pings, so that a pause of this process is not taken for silence.
   int unanswered_ping_count_ = 0;
+  uint32_t recovery_count_ = 0;
   size_t host_count_ = 0;  // Of the view.
   size_t skipped_ping_count_ = 0;
   int connection_ping_count_ = 0;  // Unanswered on the current connection.

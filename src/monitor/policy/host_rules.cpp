@@ -4,17 +4,10 @@
 #include <string_view>
 
 #include "base/counters.h"
-#include "monitor/policy/policy_round.h"
+#include "monitor/policy/host_delays.h"
 
 namespace fencevol {
 namespace {
-
-// One late host proves nothing, because it may be the one that fails.
-constexpr size_t min_late_host_count = 2;
-// The whole cluster is slow if one host in this many reports a scheduling delay.
-constexpr size_t hosts_per_late_host = 8;
-// The delays of starved hosts are unequal, so one may be this many times later than those.
-constexpr int scheduling_delay_factor = 8;
 
 class HostRules {
  public:
@@ -28,13 +21,12 @@ class HostRules {
   void apply() {
     is_service_up_ = update_outage_timers(round_);
     collect_fence_reports();
-    for (size_t index = 0; index < view_.hosts.size(); ++index) {
-      if (view_.hosts[index].state == HostState::active) {
-        longest_lease_ = std::max(longest_lease_, evidence_.hosts[index].get_lease_held_duration());
-      }
+    std::vector<bool> is_unresponsive;
+    is_unresponsive.reserve(fence_reports_.size());
+    for (const HostFenceReports& reports : fence_reports_) {
+      is_unresponsive.push_back(reports.unresponsive_shard.has_value());
     }
-    collect_scheduling_delays();
-    update_late_hosts();
+    delays_.emplace(round_, is_unresponsive);
     for (const Heartbeat* joiner : evidence_.joiners) {
       joiners_.emplace(joiner->find_host()->name, joiner);
     }
@@ -53,70 +45,6 @@ class HostRules {
     std::optional<ShardId> awaiting_shard;
     std::optional<ShardId> unresponsive_shard;
   };
-
-  Duration get_min_delay() const { return settings_.fence_timeout / 5; }
-
-  // Many delayed hosts mean a slow cluster. Fewer, but at least two, mean that those are slow.
-  void collect_scheduling_delays() {
-    std::vector<Duration> delays;
-    size_t active_count = 0;
-    for (size_t index = 0; index < view_.hosts.size(); ++index) {
-      const HostEvidence& host = evidence_.hosts[index];
-      active_count += view_.hosts[index].state == HostState::active ? 1 : 0;
-      if (view_.hosts[index].state == HostState::active && host.heartbeat != nullptr &&
-          host.heartbeat->scheduling_delay >= get_min_delay()) {
-        delays.push_back(host.heartbeat->scheduling_delay);
-      }
-    }
-    std::ranges::sort(delays, std::greater());
-    const auto get_delay_reached_by = [&delays](size_t host_count) {
-      return delays.size() >= host_count ? delays[host_count - 1] : Duration{};
-    };
-    cluster_delay_ =
-        get_delay_reached_by(std::max(min_late_host_count, active_count / hosts_per_late_host));
-    confirmed_delay_ = get_delay_reached_by(min_late_host_count);
-  }
-
-  // The monitors hear it, so its process runs.
-  bool is_running(size_t index) const {
-    const Presence& presence = evidence_.hosts[index].presence;
-    return view_.hosts[index].state == HostState::active && !presence.is_disconnected &&
-           presence.silence < settings_.target_timeout;
-  }
-
-  void update_late_hosts() {
-    for (size_t index = 0; index < view_.hosts.size(); ++index) {
-      HostTimers& timers = round_.timers.hosts[index];
-      const HostHeartbeat* heartbeat = evidence_.hosts[index].find_heartbeat();
-      if (heartbeat != nullptr && is_running(index)) {
-        if (fence_reports_[index].unresponsive_shard ||
-            !std::ranges::all_of(heartbeat->report.shards, &HostShardReport::is_reachable)) {
-          timers.late_start_time = timers.late_start_time.value_or(evidence_.now);
-          timers.last_late_time = evidence_.now;
-        } else if (std::exchange(timers.late_start_time, std::nullopt)) {
-          round_.timers.host_recovery_time = evidence_.now;
-        }
-      }
-      late_host_count_ += was_recently_late(index) ? 1 : 0;
-    }
-  }
-
-  bool was_recently_late(size_t index) const {
-    const std::optional<TimePoint>& late_time = round_.timers.hosts[index].last_late_time;
-    return view_.hosts[index].state == HostState::active && late_time &&
-           evidence_.now - *late_time < settings_.fence_timeout;
-  }
-
-  // Hosts that are late together share a saturated machine or link, or are cut off together. Only
-  // behind a cut does none of them ever recover. journal/saturation.md has the reasons.
-  bool is_late_by_congestion(size_t index, Duration unresponsive_duration) const {
-    const TimePoint recovery_time =
-        std::max(round_.timers.host_recovery_time,
-                 round_.timers.hosts[index].late_start_time.value_or(evidence_.now));
-    return was_recently_late(index) && late_host_count_ >= min_late_host_count &&
-           evidence_.now - recovery_time < settings_.stall_timeout &&
-           unresponsive_duration + settings_.fence_timeout < settings_.idle_fence_timeout;
-  }
 
   void collect_fence_reports() {
     for (uint32_t index = 0; index < view_.shards.size(); ++index) {
@@ -182,19 +110,6 @@ class HostRules {
     }
   }
 
-  // Returns by how much scheduling delays extend the host's `fence_timeout`. A process that has
-  // closed its connections is dead, however slow the cluster is.
-  Duration get_slowness_allowance(const HostEvidence& host) const {
-    if (host.presence.is_disconnected) {
-      return {};
-    }
-    const bool is_delayed =
-        host.heartbeat != nullptr && host.heartbeat->scheduling_delay >= get_min_delay();
-    const Duration delay = is_delayed ? confirmed_delay_ : cluster_delay_;
-    const Duration limit = std::max(settings_.idle_fence_timeout - settings_.fence_timeout, {});
-    return std::min(scheduling_delay_factor * std::min(delay, limit), limit);
-  }
-
   // Lost packets can silence one TCP connection for seconds, whereas a cut silences all connections
   // to a target. Returns whether packet loss or a slow cluster explains that the host is
   // unresponsive.
@@ -212,8 +127,8 @@ class HostRules {
     }
     const Duration unresponsive_duration = timers.unresponsive.update(
         fence_reports_[index].unresponsive_shard.has_value(), evidence_.now);
-    if (unresponsive_duration < get_slowness_allowance(host) ||
-        is_late_by_congestion(index, unresponsive_duration)) {
+    if (unresponsive_duration < delays_->get_allowance(index) ||
+        delays_->is_late_by_congestion(index, unresponsive_duration)) {
       return true;
     }
     return host.has_lease() && timers.unreachable_time &&
@@ -272,19 +187,12 @@ class HostRules {
   }
 
   // A timer runs only while the shards serve and some host holds a lease without interruption.
-  // That host is the proof that the monitors and the network were up for all that time.
   std::optional<std::string> find_timeout_reason(uint32_t index) const {
     const HostEvidence& host = evidence_.hosts[index];
     const HostFenceReports& reports = fence_reports_[index];
-    // The observations of the other monitors can be older than the join.
-    const auto get_service_duration = [this, index](TimePoint outage_time) {
-      return std::min(evidence_.now - std::max(outage_time, round_.timers.join_times[index]),
-                      longest_lease_);
-    };
-    const Duration silence =
-        std::min(host.presence.silence, get_service_duration(round_.timers.long_outage_time));
+    const Duration silence = delays_->get_silence(index);
     if (reports.awaiting_shard &&
-        silence >= settings_.fence_timeout + get_slowness_allowance(host)) {
+        silence >= settings_.fence_timeout + delays_->get_allowance(index)) {
       increment_counter<"membership.fence_awaited">();
       return fmt::format("silent for {} ms while shard {} waits for it",
                          host.presence.silence / 1ms, *reports.awaiting_shard);
@@ -296,7 +204,8 @@ class HostRules {
     const bool has_just_returned =
         host.has_lease() && host.get_lease_held_duration() < settings_.fence_timeout;
     if (reports.unresponsive_shard && !has_just_returned &&
-        get_service_duration(round_.timers.short_outage_time) >= settings_.fence_timeout) {
+        delays_->limit_to_service(Duration::max(), index, round_.timers.short_outage_time) >=
+            settings_.fence_timeout) {
       increment_counter<"membership.fence_unresponsive">();
       return fmt::format("no progress on what shard {} waits for", *reports.unresponsive_shard);
     }
@@ -368,10 +277,7 @@ class HostRules {
   std::vector<HostFenceReports> fence_reports_;  // Indexed by HostId.
   std::multimap<std::string_view, const Heartbeat*> joiners_;
   bool is_service_up_ = true;
-  Duration longest_lease_{};
-  Duration cluster_delay_{};    // The scheduling delay that many hosts have reached.
-  Duration confirmed_delay_{};  // The one that min_late_host_count hosts have reached.
-  size_t late_host_count_ = 0;
+  std::optional<HostDelays> delays_;
 };
 
 }  // namespace

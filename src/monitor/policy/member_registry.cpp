@@ -51,6 +51,8 @@ bool MemberRegistry::record_heartbeat(const Heartbeat& heartbeat, bool is_direct
   if (is_direct) {
     record.direct_time = now;
     record.direct_run_time = run_time_;
+    record.is_unanswered =
+        (heartbeat.unreachable_monitors >> to_integer(heartbeat.receiver.monitor) & 1U) != 0;
   }
   if (heartbeat.sequence > record.heartbeat.sequence) {
     if (is_new || now - record.report_time > lease_timeout_) {
@@ -76,7 +78,12 @@ void MemberRegistry::add_connection(Incarnation incarnation) {
 
 void MemberRegistry::remove_connection(Incarnation incarnation, bool is_closed_by_member) {
   MemberRecord& record = records_.at(incarnation);
-  record.is_disconnected = --record.connection_count == 0 && is_closed_by_member;
+  // A running host closes a connection only after this monitor's answers have been missing.
+  const bool may_reconnect =
+      record.heartbeat.find_host() != nullptr &&
+      (record.is_unanswered ||
+       run_time_ - record.direct_run_time >= recent_interval_count * heartbeat_interval_);
+  record.is_disconnected = --record.connection_count == 0 && is_closed_by_member && !may_reconnect;
 }
 
 void MemberRegistry::remove_old_records(const View& view, TimePoint now) {

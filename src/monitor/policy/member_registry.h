@@ -43,6 +43,7 @@ struct MemberRecord {
   Duration direct_run_time{};    // The monitor's run time at `direct_time`.
   uint32_t connection_count = 0;
   bool is_disconnected = false;
+  bool is_unanswered = false;  // The last direct heartbeat reported this monitor as silent.
 };
 
 class MemberRegistry {

@@ -9,6 +9,7 @@
 
 #include "base/config.h"
 #include "monitor/policy/evidence.h"
+#include "runtime/loop/recent_maximum.h"
 
 namespace fencevol {
 
@@ -57,6 +58,10 @@ struct HostTimers {
   // A host is late while it runs, but misses a primary's messages or shows it no progress.
   std::optional<TimePoint> late_start_time;  // Empty while it is not late.
   std::optional<TimePoint> last_late_time;
+  std::optional<uint64_t> recovery_count;  // The sum over the host's last HostShardReports.
+  std::optional<TimePoint> recovery_time;  // When that sum last grew.
+  Duration silence{};                      // Toward the monitors, while it lasts.
+  RecentMaximum ended_silences{delay_period};
 };
 
 // Keeps shards from returning at once to a target that most hosts could not reach.
