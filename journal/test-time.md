@@ -99,3 +99,33 @@ replaced ones 50 more times.
 
 `make test` took 17.0 minutes in a fresh clone of `bc4dd622` on 32 cores, with a warm compiler cache and other load on the machine. That misses the goal of
 15. The builds took 3.2 minutes, and the 1,560 tests on real processes 8.7.
+
+## The critical path
+
+After the builds, three sequences of steps ran side by side. These are their seconds in that run, and in a later one with all caches warm:
+
+| Sequence | 1,021 s in all | 742 s in all |
+|---|--:|--:|
+| The builds, with 31 to 32 s of downloads between them | 192 | 65 |
+| pytest, then the runtime's tests, Cinder and the sanitized clusters | 705 | 671 |
+| `unit`, `simulation`, `mutations`, `fuzz` and their ASan runs | 827 | 660 |
+| `models`, then `lint` | 735 | 494 |
+
+The first guess was that pytest is the critical path. It took 493 to 524 s; all three sequences were about equally long, and each had steps that use few cores.
+
+| Change | Seconds taken off its sequence, by those two runs |
+|---|---|
+| The downloads run beside the builds | 31 to 32 |
+| `models`, which needs no build, starts first and has its own sequence | 375 to 514 |
+| The three runs of the runtime's tests, one process each, run beside pytest | 109 |
+| `mutations` and `fuzz` move ahead of `lint`. They search serially, or with 7 processes | 156 to 200, which the sequence of `lint` takes over |
+| Rejected: one sequence for each step | Not measured. Up to 100 processes would share the idle CPU time, and bring the longest ASan tests near ctest's timeout |
+| Rejected: the sanitized clusters beside pytest | At most 58. 24 clusters would share the disk whose syncs they time |
+
+These are upper bounds, because the steps now compete for the same cores.
+
+## A test that depended on other processes
+
+`RingTest.IdleRingsDoNotCountAsIowait` once aborted after 60.7 s, which is the timeout of its wait for fewer than 64 threads in iowait on the whole machine.
+Any other program can exceed that. Linux shows no such state for one thread by default, so the test now compares the count with the lower of those
+before and after its threads. It passed 20 of 20 times beside 134 threads in iowait, and fails if the flag is removed from `io_uring_enter`.
