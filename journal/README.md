@@ -20,7 +20,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [loaded-upgrades](loaded-upgrades.md): Upgrades from every release, with crashes throughout the conversion
 - [key-rotation](key-rotation.md): Two keys in one file, and how a handshake names one
 - [disk-move](disk-move.md): Moving a running disk between pairs: the commit point, the clients, fences and `force`
-- [adding-monitors](adding-monitors.md): Three monitors to five, without a stage of non-voters
+- [adding-monitors](adding-monitors.md): Three monitors to five and back, and monitors at other addresses
 - [spares](spares.md): Who assigns a spare, and how the replaced target stays out
 - [slow-targets](slow-targets.md): Excluding a target whose disk, link or reads are far worse than its peer's
 - [saturation](saturation.md): Why saturated machines got running hosts fenced and targets excluded

@@ -13,4 +13,4 @@ majority at the view's addresses, put its own address into its copy of the view,
 
 **Cost.** A peer that fails for good during the recovery still counts, as it would if it failed just afterwards.
 
-**Tests.** `MovedMonitor.CountsAPeerThatHasClosedItsLinkDuringTheColdStart` and `ConfigApplyAcceptsAMonitorThatAlreadyVotesAtTheNewAddress`. Both fail without the fix.
+**Tests.** Those of `MovedMonitor`. The leader now [records such an address](../adding-monitors.md) in a view.

@@ -10,12 +10,11 @@ The first one stayed `down` until the next election, and the loss of the third m
 **Fix.** A follower sends its view to a peer that has no leader and an older view, provided that it is committed in the current term. The peer treats it as a delayed message of the leader.
 A rule for announcements could not tell this leader from a former machine of a moved monitor.
 
-**What remains.** If the third monitor fails before the first one returns, the other two disagree on the address until it is back.
+**What remained.** If the third monitor fails before the first one returns, the other two disagreed on the address until it was back.
 
 **Cost.** One view for each commit is sent to a monitor that hears only followers. The messages have the same format, and an earlier program ignores that view.
 
 **Test.** `ReplacementTest.MonitorWithAnUncommittedMoveFindsTheLeader` fails without the fix.
 
-**The rest stays open.** A model reproduced it on real processes; `test_two_monitors_form_a_quorum_despite_an_uncommitted_move` is the expected failure.
-A monitor that also admits the address in its file gets a quorum in that test. That change was not kept, for reasons found by reading. The monitor cannot know whether the move was committed.
-If it was, a monitor with the old file would admit the former machine, whose recovery supersedes the working replacement.
+**The rest.** A monitor without a quorum now admits a peer's newest generation at any address; see [adding-monitors](../adding-monitors.md).
+`test_two_monitors_form_a_quorum_despite_an_uncommitted_move` was the expected failure.

@@ -8,12 +8,11 @@ Found by a model, by reading.
 
 **Fix.** While no majority of the monitors answers it, a member also tries an announced address with a lower version. Monitors keep the comparison, which keeps former machines out.
 
-**What remains.** Monitors announce nothing from addresses that their view has never changed, and nothing to a host that their view lacks. A member that knows none of their addresses must then be restarted with the current file.
+**What remained.** Monitors announce nothing from addresses that their view has never changed, and nothing to a host that their view lacks. A member that knows none of their addresses must then be restarted with the current file.
 
 **Cost.** Such a member can connect to a former machine of a monitor, until its next view.
 
 **Test.** `ColdStartTest.HostWithALostViewFindsMonitorsAtNewAddresses` fails without the fix.
 
-**The rest stays open.** A model reproduced the restore at the first addresses on real processes; `test_host_finds_monitors_that_are_restored_at_their_first_addresses` is the expected failure.
-The host finds monitors that also announce an unchanged address. That change was not kept, for a reason found by reading: former machines that are switched on again have the same disks as restored monitors.
-They would then attract every member that loses its monitors for a moment.
+**The rest.** Every monitor that has recovered now announces itself, also to the nodes that only its file has; see [adding-monitors](../adding-monitors.md).
+`test_host_finds_monitors_that_are_restored_at_their_first_addresses` was the expected failure. Its host is now paused during the cold start, because it otherwise finds the monitors in time to expose their disks as old.

@@ -116,6 +116,7 @@ struct HeartbeatAcknowledgement {
   // The pairs that the monitor's process knows; zero while it cannot know all of them. A pair
   // serves only after a majority of the monitors count it.
   uint32_t pair_count = 1;
+  uint32_t first_pair_monitor_count = 0;        // That majority is one of the monitors of pair 0.
   std::vector<PairIndex> pairs_awaiting_hosts;  // See ReportedPairs.
 };
 

@@ -172,6 +172,7 @@ void HeartbeatClient::maintain_link(MonitorId monitor) {
   if (link.connection) {
     check_connection(monitor);
   }
+  probe_other_address(monitor);
   if (link.connection) {
     // Pair 0 starts with its own connection, because a monitor of one pair accepts no other.
     if (multiplexers_ != nullptr && link.multiplexer == nullptr && link.silent_tick_count <= 1 &&
@@ -186,7 +187,7 @@ void HeartbeatClient::maintain_link(MonitorId monitor) {
   if (has_majority && link.reconnect_tick_count > 0) {
     --link.reconnect_tick_count;
   } else {
-    connect_monitor(monitor, has_majority);
+    connect_monitor(monitor, select_address(monitor, has_majority));
   }
 }
 
@@ -220,12 +221,43 @@ void HeartbeatClient::check_connection(MonitorId monitor) {
   }
 }
 
-void HeartbeatClient::connect_monitor(MonitorId monitor, bool has_majority) {
+// A monitor that answers, but stays without this member's view, may be a former machine. It may
+// also need this member's reports, so the link moves only if another address has a listener.
+void HeartbeatClient::probe_other_address(MonitorId monitor) {
   MonitorLink& link = links_[to_integer(monitor)];
+  const uint32_t period = count_ticks(steady_duration);
+  if (!link.is_answering || ++link.outdated_tick_count < period) {
+    link.address_probe.reset();
+  } else if (link.address_probe && link.address_probe->is_established()) {
+    increment_counter<"membership.monitor_link_replaced">();
+    link.address_probe.reset();
+    connect_monitor(monitor, link.probed_address);
+  } else if (link.outdated_tick_count % period == 0) {
+    const size_t current_count = std::ranges::count_if(links_, [period](const MonitorLink& other) {
+      return other.is_answering && other.is_current && other.outdated_tick_count < period;
+    });
+    link.probed_address = select_address(monitor, current_count >= get_majority(links_.size()));
+    link.address_probe.reset();
+    if (link.probed_address != link.address) {
+      link.address_probe = std::make_unique<IdleStream>(
+          context_.loop.connect({link.probed_address, heartbeat_channel}), [] {});
+    }
+  }
+}
+
+// A majority supplies the newest view, so other addresses than the view's are tried only without
+// one.
+std::string HeartbeatClient::select_address(MonitorId monitor, bool has_majority) {
   const std::vector<std::string> addresses =
-      locator_->list_addresses(view_.get(), monitor, !has_majority);
-  const std::string& address = addresses[link.connection_count++ % addresses.size()];
+      locator_->list_addresses(view_.get(), monitor, /*includes_file=*/true);
+  const size_t attempt_index = links_[to_integer(monitor)].connection_count++;
+  return addresses[has_majority ? 0 : attempt_index % addresses.size()];
+}
+
+void HeartbeatClient::connect_monitor(MonitorId monitor, const std::string& address) {
+  MonitorLink& link = links_[to_integer(monitor)];
   if (std::exchange(link.address, address) != address) {
+    link.outdated_tick_count = 0;
     link.spare_streams =
         std::make_unique<SpareStreams>(context_.loop, context_.node.settings.heartbeat_interval,
                                        [this, monitor](std::unique_ptr<Stream> stream) {
@@ -276,6 +308,7 @@ void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
     log_warning("{}: {}", get_monitor_name(view_.get(), context_.cluster, monitor), error.message);
   }
   link.is_answering = false;
+  link.is_current = false;
   link.connection.reset();
   unconfirmed_monitors_ &= ~(1U << to_integer(monitor));
   accepted_versions_.erase_answer(monitor);
@@ -292,15 +325,18 @@ void HeartbeatClient::handle_stream_close(MonitorId monitor, const Error& error)
   }
 }
 
-void HeartbeatClient::update_links() {
+void HeartbeatClient::update_links(const View* previous) {
   if (!view_->monitors.empty()) {
     links_.resize(view_->monitors.size());
     unconfirmed_monitors_ &= (1U << links_.size()) - 1;
   }
-  for (uint32_t index = 0; index < links_.size(); ++index) {
+  for (uint32_t index = 0; index < view_->monitors.size(); ++index) {
     const MonitorId monitor{index};
-    if (std::ranges::count(locator_->list_addresses(view_.get(), monitor), links_[index].address) ==
-        0) {
+    const std::string& address = view_->monitors[index].address;
+    const bool has_moved = previous != nullptr && index < previous->monitors.size() &&
+                           previous->monitors[index].address != address;
+    // A view gets the address of a current monitor only after the end of a cold start.
+    if (links_[index].address != address && (has_moved || !links_[index].is_current)) {
       increment_counter<"membership.monitor_link_replaced">();
       links_[index] = {};
       accepted_versions_.erase_answer(monitor);
@@ -375,6 +411,10 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
   }
   link.heartbeat_interval = acknowledgement.heartbeat_interval;
   link.is_answering = true;
+  link.is_current = acknowledgement.accepted_version.has_value();
+  if (acknowledgement.accepted_version >= (view_ ? view_->version : 0)) {
+    link.outdated_tick_count = 0;
+  }
   const TimePoint now = context_.loop.get_time();
   link.round_trips.record_sample(now - TimePoint{acknowledgement.send_time}, now);
   link.logged_error.clear();
@@ -392,7 +432,7 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
   }
   if (acknowledgement.pair_count != 0) {
     pair_count_times_.set_answer(monitor, acknowledgement.send_time, acknowledgement.generations,
-                                 acknowledgement.monitor_count);
+                                 acknowledgement.first_pair_monitor_count);
     reported_pairs_.pair_count = std::max(reported_pairs_.pair_count, acknowledgement.pair_count);
     if (const std::optional<Duration> time = pair_count_times_.find_majority_value()) {
       reported_pairs_.confirmation_time = TimePoint{*time};
@@ -428,8 +468,8 @@ Status HeartbeatClient::handle_view_update(ViewUpdate update) {
     return forward_error(view);
   }
   const std::scoped_lock lock(mutex_);
-  view_ = std::make_shared<const View>(std::move(*view));
-  update_links();
+  const ViewPointer previous = std::exchange(view_, std::make_shared<const View>(std::move(*view)));
+  update_links(previous.get());
   publish_view_if_fresh();
   return {};
 }

@@ -71,6 +71,8 @@ class HeartbeatClient {
     std::unique_ptr<Connection<MonitorMessage, MemberMessage>> connection;
     std::unique_ptr<SpareStreams> spare_streams;  // To `address`, while the connection is silent.
     Multiplexer* multiplexer = nullptr;           // If it is set, it makes the spare attempts.
+    std::unique_ptr<IdleStream> address_probe;    // See probe_other_address().
+    std::string probed_address;
     std::string address;
     size_t connection_count = 0;
     // Timeouts count ticks, so that a pause of this process does not expire them.
@@ -82,6 +84,9 @@ class HeartbeatClient {
     uint32_t retry_count = 0;
     Duration overload_timeout{};
     bool is_answering = true;
+    bool is_current = false;  // As of the last acknowledgement (I16).
+    // Since the monitor last answered as a current one that has this member's view.
+    uint32_t outdated_tick_count = 0;
     Duration heartbeat_interval = Duration::max();  // Of the last acknowledgement.
     ViewId offered_view_id;
     std::string logged_error;
@@ -92,12 +97,15 @@ class HeartbeatClient {
   bool probe_served_loops();
   void maintain_link(MonitorId monitor);
   void check_connection(MonitorId monitor);
-  void connect_monitor(MonitorId monitor, bool has_majority);
+  void probe_other_address(MonitorId monitor);
+  std::string select_address(MonitorId monitor, bool has_majority);
+  void connect_monitor(MonitorId monitor, const std::string& address);
   void attach_multiplexer(MonitorId monitor);
   void attach_stream(MonitorId monitor, std::unique_ptr<Stream> stream);
   void close_link(MonitorId monitor, const Error& error);
   void handle_stream_close(MonitorId monitor, const Error& error);
-  void update_links();  // Follows the monitors of view_.
+  // Follows the monitors of view_. `previous` may be null.
+  void update_links(const View* previous);
   void send_heartbeats();
   void handle_message(MonitorId monitor, MonitorMessage& message);
   void handle_acknowledgement(MonitorId monitor, const HeartbeatAcknowledgement& acknowledgement);

@@ -53,7 +53,7 @@ struct ReportedPairs {
   // A majority has answered a heartbeat of this time, so every pair that served by then is counted.
   std::optional<TimePoint> confirmation_time;
   // They need the hosts' records of moves (I22), or a rebuild of the name filter, so idle hosts
-  // must join them too.
+  // must join them too. Pair 0 is also listed while it has more monitors than the reporting pair.
   std::vector<PairIndex> pairs_awaiting_hosts;
 };
 

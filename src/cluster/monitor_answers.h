@@ -8,8 +8,9 @@
 
 namespace fencevol {
 
-// A member's view may lack added monitors, so the size of a majority follows from the answers: each
-// lists the number of monitors in its sender's accepted view. models/voters.pml checks this.
+// A member's view may have another number of monitors than the cluster, so each answer lists the
+// number in its sender's accepted view. A set of answers counts if it has a majority of every
+// number that they list. models/voters.pml checks this.
 template <class Value>
 class MonitorAnswers {
  public:
@@ -35,7 +36,7 @@ class MonitorAnswers {
     uint32_t previous_count = 0;
     for (const std::optional<Answer>& answer : answers_) {
       if (answer && std::exchange(previous_count, answer->monitor_count) != answer->monitor_count &&
-          count_matches(matches, answer->monitor_count) >= get_majority(answer->monitor_count)) {
+          has_majority_from(matches, answer->monitor_count)) {
         return true;
       }
     }
@@ -61,10 +62,19 @@ class MonitorAnswers {
     uint32_t monitor_count = 0;
   };
 
-  // Among the first `monitor_count` monitors. I2, I16: an answer does not count if it lists more
-  // monitors, or if another one that matches shows its sender to be superseded.
+  // Uses the answers that list `count` monitors, and those that list one more.
   template <class Predicate>
-  size_t count_matches(Predicate& matches, uint32_t monitor_count) const {
+  bool has_majority_from(Predicate& matches, uint32_t count) const {
+    return count_matches(matches, count, count, count) >= get_majority(count) ||
+           (count_matches(matches, count, count, count + 1) >= get_majority(count) &&
+            count_matches(matches, count + 1, count, count + 1) >= get_majority(count + 1));
+  }
+
+  // Among the first `monitor_count` monitors. I2, I16: an answer does not count if another one that
+  // matches shows its sender to be superseded.
+  template <class Predicate>
+  size_t count_matches(Predicate& matches, uint32_t monitor_count, uint32_t min_listed_count,
+                       uint32_t max_listed_count) const {
     const auto is_matching = [&matches](const std::optional<Answer>& answer) {
       return answer && matches(answer->value);
     };
@@ -74,7 +84,8 @@ class MonitorAnswers {
         return is_matching(other) &&
                other->generations.is_superseded(MonitorId{index}, answers_[index]->generations);
       };
-      if (is_matching(answers_[index]) && answers_[index]->monitor_count <= monitor_count &&
+      if (is_matching(answers_[index]) && answers_[index]->monitor_count >= min_listed_count &&
+          answers_[index]->monitor_count <= max_listed_count &&
           std::ranges::none_of(answers_, supersedes_sender)) {
         ++count;
       }

@@ -1,17 +1,22 @@
 #include "cluster/monitor_locator.h"
 
+#include <algorithm>
+
 #include "base/counters.h"
 #include "protocol/channels.h"
 
 namespace fencevol {
 
-MonitorLocator::MonitorLocator(const NodeContext& context, std::vector<MonitorEntry> known_entries)
+MonitorLocator::MonitorLocator(const NodeContext& context,
+                               const std::vector<MonitorEntry>& known_entries)
     : context_(context),
-      announced_entries_(std::move(known_entries)),
+      announcements_(max_monitor_count),
       server_([this](AddressAnnouncement announcement) {
         return record_announcement(std::move(announcement));
       }) {
-  announced_entries_.resize(max_monitor_count);
+  for (size_t index = 0; index < known_entries.size(); ++index) {
+    announcements_.at(index).address = known_entries[index].address;
+  }
 }
 
 Status MonitorLocator::listen() {
@@ -21,31 +26,40 @@ Status MonitorLocator::listen() {
 Task<Result<std::monostate>> MonitorLocator::record_announcement(AddressAnnouncement announcement) {
   const MonitorIdentity& sender = announcement.sender;
   if (sender.cluster_id != context_.cluster.cluster_id ||
-      to_integer(sender.monitor) >= announced_entries_.size() ||
-      announcement.entry.address.size() > max_name_size) {
+      to_integer(sender.monitor) >= announcements_.size() ||
+      announcement.address.size() > max_name_size) {
     co_return make_error(ErrorCode::invalid_argument,
                          "the announcement of monitor {} in cluster {:x} is malformed or foreign",
                          sender.monitor, to_integer(sender.cluster_id));
   }
   increment_counter<"membership.address_announced">();
-  announced_entries_[to_integer(sender.monitor)] = std::move(announcement.entry);
+  announcements_[to_integer(sender.monitor)] = announcement;
   co_return std::monostate{};
 }
 
 std::vector<std::string> MonitorLocator::list_addresses(const View* view, MonitorId monitor,
-                                                        bool may_view_be_lost) const {
+                                                        bool includes_file) const {
   const size_t index = to_integer(monitor);
-  const MonitorEntry known =
-      view != nullptr && index < view->monitors.size()
-          ? view->monitors[index]
-          : MonitorEntry{.address = context_.cluster.monitors.at(index).address};
-  const MonitorEntry& announced = announced_entries_[index];
-  // A proposal that was never committed can share its version with another one.
-  if (!announced.address.empty() && announced.address != known.address &&
-      (may_view_be_lost || announced.address_version >= known.address_version)) {
-    return {known.address, announced.address};
+  const std::vector<NodeConfig>& listed = context_.cluster.monitors;
+  const bool has_entry = view != nullptr && index < view->monitors.size();
+  std::vector addresses{has_entry ? view->monitors[index].address : listed.at(index).address};
+  const auto add_address = [&addresses](const std::string& address) {
+    if (!address.empty() && std::ranges::count(addresses, address) == 0) {
+      addresses.push_back(address);
+    }
+  };
+  if (view != nullptr || !announcements_[index].requires_view) {
+    add_address(announcements_[index].address);
   }
-  return {known.address};
+  if (includes_file && index < listed.size()) {
+    add_address(listed[index].address);
+  }
+  return addresses;
+}
+
+std::vector<std::string> MonitorLocator::list_announced_addresses(MonitorId monitor) const {
+  const std::string& address = announcements_.at(to_integer(monitor)).address;
+  return address.empty() ? std::vector<std::string>() : std::vector{address};
 }
 
 }  // namespace fencevol

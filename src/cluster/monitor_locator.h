@@ -12,29 +12,35 @@
 
 namespace fencevol {
 
-// From a monitor that has moved to a node that it does not hear, on announcement_channel.
+// From a monitor to a node that it does not hear, on announcement_channel.
 struct AddressAnnouncement {
   MonitorIdentity sender;
-  MonitorEntry entry;  // Of the sender, in its accepted view.
+  std::string address;
+  // The sender may be a former machine in a cold start of its own, which only a view exposes.
+  bool requires_view = false;
 };
 
 class MonitorLocator {
  public:
   // `known_entries` count as announcements.
-  explicit MonitorLocator(const NodeContext& context, std::vector<MonitorEntry> known_entries = {});
+  explicit MonitorLocator(const NodeContext& context,
+                          const std::vector<MonitorEntry>& known_entries = {});
 
   Status listen();
   // The first address is the one in `view`, or the configured one if `view` is null or empty.
   // Requires that one of the two has `monitor`.
-  // If `may_view_be_lost`, its versions need not be comparable with that of an announcement.
+  // The announced address follows, and then the configured one if `includes_file`. All differ.
   std::vector<std::string> list_addresses(const View* view, MonitorId monitor,
-                                          bool may_view_be_lost = false) const;
+                                          bool includes_file) const;
+  // Returns at most one address.
+  std::vector<std::string> list_announced_addresses(MonitorId monitor) const;
+  void erase_announcement(MonitorId monitor) { announcements_.at(to_integer(monitor)) = {}; }
 
  private:
   Task<Result<std::monostate>> record_announcement(AddressAnnouncement announcement);
 
   const NodeContext context_;
-  std::vector<MonitorEntry> announced_entries_;  // Indexed by MonitorId.
+  std::vector<AddressAnnouncement> announcements_;  // Indexed by MonitorId.
   RpcServer<AddressAnnouncement, std::monostate> server_;
 };
 

@@ -82,7 +82,6 @@ void NameLookupClient::send_lookup(MonitorId monitor, const std::string& address
   link.reply.reset();
   link.unanswered_since = link.unanswered_since.value_or(now);
   lookup.receiver = {cluster_id_, monitor};
-  lookup.monitor_count = links_.size();
   link.connection->send(lookup);
 }
 
@@ -108,7 +107,7 @@ NameLookupClient::PairVerdict NameLookupClient::evaluate_pair(uint32_t pair) con
     const std::optional<NameLookupReply>& reply = links_[index].reply;
     if (reply && pair < reply->pairs.size() && reply->pairs[pair]) {
       const NameMatches& matches = *reply->pairs[pair];
-      answers.set_answer(MonitorId{index}, &matches, matches.generations, links_.size());
+      answers.set_answer(MonitorId{index}, &matches, matches.generations, matches.monitor_count);
       verdict.hashes.insert(matches.hashes.begin(), matches.hashes.end());
     }
   }
@@ -120,14 +119,17 @@ NameLookupClient::PairVerdict NameLookupClient::evaluate_pair(uint32_t pair) con
 }
 
 void NameLookupClient::finish_request(bool has_timed_out) {
-  size_t reply_count = 0;
+  MonitorAnswers<bool> replies;
   bool may_get_reply = false;
-  for (const MonitorLink& link : links_) {
-    reply_count += link.reply ? 1 : 0;
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    const MonitorLink& link = links_[index];
+    if (link.reply) {
+      replies.set_answer(MonitorId{index}, true, {}, link.reply->monitor_count);
+    }
     may_get_reply |= !has_timed_out && link.connection && !link.reply;
     pair_count_ = std::max<uint32_t>(pair_count_, link.reply ? link.reply->pairs.size() : 0);
   }
-  if (reply_count < get_majority(links_.size())) {
+  if (!replies.has_majority(std::identity{})) {
     if (!may_get_reply) {
       increment_counter<"membership.name_lookup_repeated">();
       timeout_timer_->cancel();

@@ -12,13 +12,13 @@ struct NameLookup {
   MonitorIdentity receiver;
   uint64_t sequence = 0;
   std::vector<NameHash> hashes;
-  std::string host_name;       // May be empty.
-  uint32_t monitor_count = 0;  // Of which the sender counts a majority. A mismatch is rejected.
+  std::string host_name;  // May be empty.
 };
 
 // From the accepted view of a monitor that is current in the pair.
 struct NameMatches {
   Generations generations;
+  uint32_t monitor_count = 0;    // See MonitorAnswers.
   bool matches_all = false;      // The filter is incomplete or saturated.
   std::vector<NameHash> hashes;  // Those of the lookup that the filter has.
   bool may_know_host = false;    // The view has an entry for it, or a cold start has not ended.
@@ -27,6 +27,7 @@ struct NameMatches {
 struct NameLookupReply {
   uint64_t sequence = 0;
   std::vector<std::optional<NameMatches>> pairs;  // Indexed by PairIndex.
+  uint32_t monitor_count = 0;                     // Of pair 0, which counts the pairs.
 };
 
 // The sender holds the creation locks of these names until it has inserted them.

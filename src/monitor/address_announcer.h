@@ -1,5 +1,5 @@
-// Tells the nodes that a moved monitor does not hear where it is. A node that was cut off while the
-// monitors moved knows no address from which it could get a view.
+// Tells the nodes that a monitor does not hear where it is. A node that was cut off while the
+// monitors moved, or whose view they have lost, knows no address from which it could get a view.
 #pragma once
 
 #include <atomic>
@@ -16,8 +16,13 @@ namespace fencevol {
 class AddressAnnouncer {
  public:
   AddressAnnouncer(const NodeContext& context, MonitorIdentity identity,
-                   const MemberRegistry& registry, const Consensus& consensus)
-      : context_(context), identity_(identity), registry_(registry), consensus_(consensus) {}
+                   const MemberRegistry& registry, const Consensus& consensus,
+                   const MonitorLocator& locator)
+      : context_(context),
+        identity_(identity),
+        registry_(registry),
+        consensus_(consensus),
+        locator_(locator) {}
 
   void run_tick(TimePoint now);
 
@@ -30,7 +35,10 @@ class AddressAnnouncer {
   const MonitorIdentity identity_;
   const MemberRegistry& registry_;
   const Consensus& consensus_;
-  TimePoint round_time_;
+  const MonitorLocator& locator_;
+  const TimePoint start_time_ = context_.loop.get_time();
+  TimePoint next_round_time_ = start_time_;
+  TimePoint next_member_time_ = start_time_;
   EventLoop* loop_ = nullptr;
   size_t next_index_ = 0;
   std::atomic<size_t> pending_count_ = 0;

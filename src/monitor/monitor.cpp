@@ -7,6 +7,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "monitor/policy/reconfiguration.h"
 #include "monitor/policy/view_proof.h"
 
 namespace fencevol {
@@ -116,7 +117,7 @@ Monitor::Monitor(const NodeContext& context, MonitorIdentity identity,
       peers_(max_monitor_count),
       member_views_(context.loop.get_time(), context.node.settings.lease_timeout),
       locator_(context),
-      announcer_(context, identity, registry_, consensus_),
+      announcer_(context, identity, registry_, consensus_, locator_),
       tick_timer_(context.loop.create_timer([this] { run_tick(); })),
       step_timer_(context.loop.create_timer([this] { run_step(); })) {
   if (consensus_.get_condition() == DiskCondition::lost) {
@@ -161,9 +162,8 @@ const View& Monitor::get_view() const {
   return committed ? *committed : get_accepted_view();
 }
 
-const std::string& Monitor::get_observed_address(MonitorId monitor) const {
-  return monitor == get_id() ? context_.node.address
-                             : peers_.at(to_integer(monitor)).observed_address;
+std::string_view Monitor::get_observed_address(MonitorId monitor) const {
+  return monitor == get_id() ? context_.node.address : links_.get_peer_address(monitor);
 }
 
 uint32_t Monitor::count_known_monitors() const {
@@ -179,7 +179,7 @@ const Release& Monitor::get_release(MonitorId monitor) const {
 
 std::string Monitor::describe_wait() const {
   if (!consensus_.is_voter()) {
-    return "it is not a monitor of the cluster until `fencevol config apply`";
+    return "it is not a monitor of the cluster; `fencevol config apply` adds it";
   }
   std::vector<std::string> missing;
   for (uint32_t index = 0; index < consensus_.get_monitor_count(); ++index) {
@@ -228,13 +228,17 @@ void Monitor::propose_decision(Decision decision) {
   track_leadership();
   publish_committed_view();
   consensus_.propose(leadership_->make_proposal(std::move(decision)));
-  links_.close_replaced_links();
   schedule_step(false);
 }
 
 void Monitor::start_election() {
   publish_committed_view();
   consensus_.start_election();
+  schedule_step(false);
+}
+
+void Monitor::resign_leadership() {
+  consensus_.resign_leadership(context_.loop.get_time());
   schedule_step(false);
 }
 
@@ -246,7 +250,6 @@ Status Monitor::force_recovery() {
     view = make_first_view(context_.cluster);
   }
   return consensus_.force_recovery(view, wall_time).map([this] {
-    adopt_observed_addresses();
     increment_counter<"membership.monitor_forced">();
     context_.events.record_event(
         "override", context_.node.name,
@@ -267,8 +270,17 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
   if (const HostHeartbeat* host = heartbeat.find_host(); host != nullptr && host->identity) {
     acknowledgement.epoch = host->identity->epoch;
   }
+  const View& accepted = get_accepted_view();
+  acknowledgement.monitor_count = accepted.monitors.size();
+  acknowledgement.first_pair_monitor_count = accepted.monitors.size();
   if (process_state_ != nullptr) {
-    acknowledgement.pair_count = process_state_->pair_count;
+    const MonitorProcessState::Counts counts = process_state_->counts;
+    acknowledgement.pair_count = counts.pair_count;
+    acknowledgement.first_pair_monitor_count = counts.monitor_count;
+    // The monitors of this pair alone may be no majority of those that count the pairs.
+    if (consensus_.is_current() && counts.monitor_count > accepted.monitors.size()) {
+      acknowledgement.pairs_awaiting_hosts.push_back(PairIndex{});
+    }
     for (uint32_t index = 0; index < std::min(acknowledgement.pair_count, max_pair_count);
          ++index) {
       // On average, one member of this pair is asked in each heartbeat_interval.
@@ -280,8 +292,6 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
       }
     }
   }
-  const View& accepted = get_accepted_view();
-  acknowledgement.monitor_count = accepted.monitors.size();
   member_views_.record_heartbeat(heartbeat);
   if (!consensus_.is_current()) {  // I16
     acknowledgement.is_view_requested = member_views_.is_offer_needed(heartbeat, accepted, now);
@@ -348,7 +358,6 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
   // The answer to a first status may carry a view.
   if (!std::exchange(record.is_heard, true)) {
     record.sent_status.reset();
-    record.observed_address = links_.get_peer_address(peer);
   }
   record.observation = std::move(state.observation);
   record.conflicts = std::move(state.conflicts);
@@ -361,25 +370,42 @@ void Monitor::on_peer_message(MonitorId peer, PeerPayload& payload) {
                 std::ranges::any_of(observation.targets, [](const TargetPresence& target) {
                   return target.presence.is_disconnected;
                 }));
-  links_.close_replaced_links();
 }
 
 std::vector<std::string> Monitor::list_peer_addresses(MonitorId peer) const {
   if (to_integer(peer) >= count_known_monitors()) {
-    return {};
+    return locator_.list_announced_addresses(peer);  // It is yet to be added, or has been removed.
   }
-  std::vector<std::string> addresses = locator_.list_addresses(&get_accepted_view(), peer);
   // The view on an old disk can have an outdated address for every peer.
-  if (consensus_.is_collecting_reports() && to_integer(peer) < context_.cluster.monitors.size()) {
-    addresses.push_back(context_.cluster.monitors[to_integer(peer)].address);
+  return locator_.list_addresses(&get_accepted_view(), peer, consensus_.is_collecting_reports());
+}
+
+// A monitor is identified by its generation, so a monitor without a quorum admits the newest one at
+// any address. A new generation supersedes the working machine, and is therefore admitted only
+// where one is expected.
+bool Monitor::is_peer_admitted(MonitorId peer, const std::string& address,
+                               const ConsensusStatus& status) const {
+  if (address != links_.get_peer_address(peer) && consensus_.has_quorum(context_.loop.get_time())) {
+    return false;
   }
-  return addresses;
+  const Generation known = consensus_.get_generations().get_generation(peer);
+  const Generation generation = status.generations.get_generation(peer);
+  if (generation == known || (generation > known && status.condition == DiskCondition::current)) {
+    return true;
+  }
+  // This monitor's disk may be older than its file, and both may be older than the sender's view.
+  const View& view = get_accepted_view();
+  const std::vector<NodeConfig>& listed = context_.cluster.monitors;
+  return consensus_.is_collecting_reports() &&
+         ((to_integer(peer) < listed.size() && address == listed[to_integer(peer)].address) ||
+          (view.version != 0 && status.get_rank().view > view.get_id()));
 }
 
 void Monitor::on_peer_disconnect(MonitorId peer) {
-  PeerRecord& record = peers_[to_integer(peer)];
-  // A peer that ends its recovery first closes its link to a moved monitor.
-  record = {.observed_address = consensus_.is_collecting_reports() ? record.observed_address : ""};
+  peers_[to_integer(peer)] = {};
+  if (to_integer(peer) >= count_known_monitors()) {
+    locator_.erase_announcement(peer);
+  }
   consensus_.handle_disconnect(peer);
   schedule_step(false);
 }
@@ -438,13 +464,8 @@ void Monitor::run_step() {
     floors_.discard_floors();
     disk_description_ = "its disk has views that the other monitors have abandoned";
   }
-  const bool was_collecting_reports = consensus_.is_collecting_reports();
   consensus_.continue_recovery(member_views_.is_confirmed(get_accepted_view(), now),
                                context_.loop.get_wall_time());
-  if (was_collecting_reports && !consensus_.is_collecting_reports()) {
-    adopt_observed_addresses();
-  }
-  links_.close_replaced_links();
   track_leadership();
   publish_committed_view();
   record_applied_file_addresses();
@@ -461,6 +482,8 @@ void Monitor::run_step() {
     Evidence evidence = collect_current_evidence();
     if (!consensus_.is_view_unconfirmed() && is_cold_start_needed(get_view(), evidence)) {
       consensus_.revoke_view_confirmation(evidence.wall_time);
+    } else if (auto correction = find_address_correction(now)) {
+      propose_decision(std::move(*correction));
     } else if (auto decision = leadership_->run_policy(get_view(), std::move(evidence))) {
       propose_decision(std::move(*decision));
     }
@@ -484,37 +507,27 @@ void Monitor::record_applied_file_addresses() {
   }
 }
 
-// A recovered monitor accepts only the view's addresses. If those give no majority, the monitors
-// would refuse each other, and `config apply` could not change that.
-void Monitor::adopt_observed_addresses() {
-  const std::vector<MonitorEntry> entries = get_accepted_view().monitors;
-  if (!consensus_.is_view_unconfirmed() || entries.empty()) {
-    return;
-  }
-  size_t unmoved_count = 0;
-  std::map<MonitorId, std::string> moved;
-  for (uint32_t index = 0; index < entries.size(); ++index) {
+std::optional<Decision> Monitor::find_address_correction(TimePoint now) const {
+  const View& view = get_view();
+  for (uint32_t index = 0; !consensus_.is_view_unconfirmed() && index < view.monitors.size();
+       ++index) {
     const MonitorId monitor{index};
-    const std::string& address = get_observed_address(monitor);
-    if (address == entries[index].address) {
-      ++unmoved_count;
-    } else if (!address.empty()) {
-      moved.emplace(monitor, address);
+    const ConsensusStatus* status = consensus_.find_status(monitor, now);
+    const std::string_view address = get_observed_address(monitor);
+    if ((monitor == get_id() ||
+         (status != nullptr && status->condition == DiskCondition::current)) &&
+        !address.empty() && address != view.monitors[index].address) {
+      return decide_found_monitor(view, monitor, std::string(address));
     }
   }
-  const size_t majority = get_majority(entries.size());
-  if (unmoved_count >= majority || unmoved_count + moved.size() < majority) {
-    return;
-  }
-  for (const auto& [monitor, address] : moved) {
-    const MonitorEntry& entry = entries[to_integer(monitor)];
-    context_.events.record_event("configuration", entry.name,
-                                 fmt::format("found at {} instead of {}", address, entry.address));
-    consensus_.set_monitor_address(monitor, address);
-  }
+  return std::nullopt;
 }
 
 void Monitor::track_leadership() {
+  if (const TimePoint now = context_.loop.get_time();
+      !consensus_.is_leader() || !consensus_.has_quorum(now)) {
+    stable_since_ = now;
+  }
   if (!consensus_.is_leader()) {
     leadership_.reset();
   } else if (!leadership_ || leadership_->get_term() != consensus_.get_term()) {
@@ -533,7 +546,7 @@ void Monitor::publish_committed_view() {
   if (const ViewPointer& previous = server_.get_published_view();
       !previous || previous->monitors.size() != view->monitors.size() ||
       previous->confirmed_cold_start != view->confirmed_cold_start) {
-    monitor_count_time_ = context_.loop.get_time();
+    stable_since_ = context_.loop.get_time();
   }
   server_.publish_view(view);
   if (process_state_ != nullptr) {

@@ -26,7 +26,13 @@ enum class HostDemand : uint8_t { none, one, all };
 
 // What the monitors of one process share; see HeartbeatAcknowledgement.
 struct MonitorProcessState {
-  std::atomic<uint32_t> pair_count = 0;
+  // From one accepted view of pair 0. `pair_count` is zero while that is not current.
+  struct alignas(uint64_t) Counts {
+    uint32_t pair_count;
+    uint32_t monitor_count;
+  };
+
+  std::atomic<Counts> counts = Counts{};
   std::array<std::atomic<HostDemand>, max_pair_count> host_demands{};  // Indexed by PairIndex.
 };
 
@@ -58,16 +64,16 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   // Returns a target that has no recent report here, although not every reachable monitor finds it
   // absent. Heartbeats are relayed only to the leader, so a new leader can lack them.
   std::optional<TargetId> find_target_with_pending_report(const Evidence& evidence);
-  // Where `monitor` was last heard. See PeerRecord::observed_address.
-  const std::string& get_observed_address(MonitorId monitor) const;
+  // Empty unless `monitor` is connected.
+  std::string_view get_observed_address(MonitorId monitor) const;
   // The monitors with which this one exchanges its state. During a recovery they include those that
   // only the file has, because the view on an old disk may lack them.
   uint32_t count_known_monitors() const;
   std::string get_name(MonitorId monitor) const {
     return get_monitor_name(&get_accepted_view(), context_.cluster, monitor);
   }
-  // For how long this process has seen committed views with the present number of monitors.
-  Duration get_monitor_count_age() const { return context_.loop.get_time() - monitor_count_time_; }
+  // For how long this monitor has led with a quorum, and with the present number of monitors.
+  Duration get_stable_duration() const { return context_.loop.get_time() - stable_since_; }
   // Unknown unless `monitor` is connected.
   const Release& get_release(MonitorId monitor) const;
   // What a monitor that is not current waits for.
@@ -84,6 +90,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   void propose_decision(Decision decision);
   // Requires Consensus::can_propose(). The next leader commits the same view again.
   void start_election();
+  void resign_leadership();
   // A waiting monitor has collected the views of the running members by this time.
   TimePoint get_view_collection_time() const { return member_views_.get_offer_deadline(); }
   Status force_recovery();
@@ -94,8 +101,6 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
     std::vector<std::string> conflicts;
     std::optional<ConsensusStatus> sent_status;  // Reset to have the state sent again.
     bool is_heard = false;                       // On the current connection.
-    // Like the peer's report, it outlasts a connection that ends during a recovery.
-    std::string observed_address;
     Release release;
   };
 
@@ -115,6 +120,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   void on_peer_message(MonitorId peer, PeerPayload& payload) override;
   void on_peer_disconnect(MonitorId peer) override;
   std::vector<std::string> list_peer_addresses(MonitorId peer) const override;
+  bool is_peer_admitted(MonitorId peer, const std::string& address,
+                        const ConsensusStatus& status) const override;
 
   Task<Status> reload_state();
   void run_tick();
@@ -122,7 +129,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   // Draws the consequences of every input since the last step.
   void run_step();
   void record_applied_file_addresses();
-  void adopt_observed_addresses();
+  // Returns the view with the address of a current monitor that runs elsewhere, if there is one.
+  std::optional<Decision> find_address_correction(TimePoint now) const;
   void track_leadership();
   void publish_committed_view();
   void save_state(TimePoint now);
@@ -159,7 +167,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   Callback<> on_step_ = [] {};
   bool is_policy_due_ = false;
   uint64_t tick_count_ = 0;
-  TimePoint monitor_count_time_;
+  TimePoint stable_since_;
   const std::unique_ptr<Timer> tick_timer_;
   const std::unique_ptr<Timer> step_timer_;
   TaskScope tasks_;

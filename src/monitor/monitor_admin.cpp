@@ -155,13 +155,18 @@ Task<Status> format_on_monitor(EventLoop& loop, MonitorEntry monitor, FormatPair
   }
 }
 
+bool changes_monitor_count(const View& view, const OperatorChange& change) {
+  const auto* config = std::get_if<ConfigChange>(&change);
+  return config != nullptr && config->desired.monitors.size() != view.monitors.size();
+}
+
 // Returns the operator_revision at which `change` may be committed.
 Task<Result<uint64_t>> format_new_pairs(EventLoop& loop, const LeaderStatus& leader,
                                         const OperatorChange& change) {
   const View& view = leader.status.view;
   const auto* config = std::get_if<ConfigChange>(&change);
   if (config == nullptr || config->desired.added_targets.size() <= view.added_targets.size() ||
-      config->desired.monitors.size() != view.monitors.size()) {
+      changes_monitor_count(view, change)) {
     co_return view.operator_revision;
   }
   const ReconfigureRequest reservation{view.operator_revision, RevisionChange{}};
@@ -205,35 +210,6 @@ std::vector<std::string> list_config_changes(const View& earlier, const View& la
   return changes;
 }
 
-// Returns the monitors that `change` adds to `view`.
-std::span<const MonitorEntry> list_added_monitors(const View& view, const OperatorChange& change) {
-  const auto* config = std::get_if<ConfigChange>(&change);
-  if (config == nullptr || config->desired.monitors.size() <= view.monitors.size()) {
-    return {};
-  }
-  return std::span(config->desired.monitors).subspan(view.monitors.size());
-}
-
-// No monitor can be removed, so one that does not run would enlarge the majority for good.
-Task<Status> check_monitors_run(EventLoop& loop, std::span<const MonitorEntry> monitors,
-                                WireVersion wire_level) {
-  for (const MonitorEntry& monitor : monitors) {
-    const auto status = co_await call_monitor<ClusterStatus>(
-        loop, monitor.address, GetClusterStatus{}, change_call_timeout);
-    if (!status || status->monitor_name != monitor.name) {
-      co_return make_error(
-          ErrorCode::unavailable, "start {} before it is added: {}", monitor.name,
-          status ? status->monitor_name + " has its address" : status.error().message);
-    }
-    const MonitorStatus* own = find_own_status(*status);
-    if (own == nullptr || own->release.newest_wire_version < wire_level) {
-      co_return make_error(ErrorCode::busy, "the release of {} lacks wire version {}", monitor.name,
-                           wire_level);
-    }
-  }
-  co_return {};
-}
-
 // A change is idempotent, so it is repeated if its answer is lost.
 Task<Result<std::vector<std::string>>> request_change(
     EventLoop& loop, const ClusterConfig& cluster, OperatorChange change, Duration timeout,
@@ -252,11 +228,6 @@ Task<Result<std::vector<std::string>>> request_change(
         revision = value;
       });
     }
-    const std::span<const MonitorEntry> added_monitors =
-        status ? list_added_monitors(leader->status.view, change) : std::span<const MonitorEntry>();
-    if (status) {
-      status = co_await check_monitors_run(loop, added_monitors, leader->status.view.wire_level);
-    }
     if (status && check_precondition) {
       status = co_await check_precondition();
     }
@@ -268,8 +239,8 @@ Task<Result<std::vector<std::string>>> request_change(
     } else {
       changes = forward_error(status);
     }
-    if (changes && !added_monitors.empty()) {
-      continue;  // Each request adds one monitor, and changes nothing else.
+    if (changes && changes_monitor_count(leader->status.view, change)) {
+      continue;  // Each request adds or removes one monitor, and changes nothing else.
     }
     if (changes && first_view &&
         first_view->monitors.size() != leader->status.view.monitors.size() &&

@@ -1,7 +1,7 @@
 #include "monitor/monitor_admin_service.h"
 
 #include "monitor/monitor_status.h"
-#include "monitor/policy/monitor_addition.h"
+#include "monitor/policy/monitor_count_rules.h"
 #include "monitor/policy/name_filter_rules.h"
 #include "monitor/policy/spare_rules.h"
 #include "monitor/policy/view_proof.h"
@@ -381,7 +381,7 @@ class RequestHandler {
     std::vector<bool> is_voting;
     for (const MonitorStatus& status : make_cluster_status(context_, *monitor_).monitors) {
       const auto index = static_cast<uint32_t>(is_running.size());
-      // An announcement can have admitted it at the new address already.
+      // It can run at the new address before a view has that address.
       const bool has_moved = index < change.desired.monitors.size() &&
                              change.desired.monitors[index].address ==
                                  monitor_->get_observed_address(MonitorId{index});
@@ -391,15 +391,36 @@ class RequestHandler {
     }
     const View& view = monitor_->get_view();
     DesiredConfig desired = apply_replacements(view, change.desired);
-    desired.monitors.resize(std::min(desired.monitors.size(), view.monitors.size()));
-    Result<Decision> decision = decide_reconfiguration(
-        view, monitor_->collect_current_evidence(), is_running, desired, change.accepts_data_loss);
-    // The other changes are valid, and follow the last addition.
-    if (decision && change.desired.monitors.size() > view.monitors.size()) {
-      return decide_monitor_addition(view, change.desired, is_voting,
-                                     monitor_->get_monitor_count_age());
+    desired.monitors.resize(view.monitors.size());
+    for (size_t index = change.desired.monitors.size(); index < view.monitors.size(); ++index) {
+      desired.monitors[index] = view.monitors[index];
     }
-    return decision;
+    const Evidence evidence = monitor_->collect_current_evidence();
+    Result<Decision> decision =
+        decide_reconfiguration(view, evidence, is_running, desired, change.accepts_data_loss);
+    if (!decision || change.desired.monitors.size() == view.monitors.size()) {
+      return decision;
+    }
+    for (size_t index = view.monitors.size();
+         index < std::min(change.desired.monitors.size(), max_monitor_count); ++index) {
+      const auto added = static_cast<MonitorId>(index);
+      const ConsensusStatus* status = monitor_->get_consensus().find_status(added, evidence.now);
+      is_voting.push_back(status != nullptr && status->condition == DiskCondition::current &&
+                          monitor_->get_observed_address(added) ==
+                              change.desired.monitors[index].address);
+    }
+    // The other changes are valid, and follow the last addition or removal.
+    if (const Status status = check_monitor_count_change(view, change.desired, is_voting);
+        !status) {
+      return forward_error(status);
+    }
+    if (to_integer(monitor_->get_id()) >= change.desired.monitors.size()) {
+      monitor_->resign_leadership();
+      return make_error(ErrorCode::unavailable, "{} is removed once another monitor leads",
+                        context_.node.name);
+    }
+    return decide_monitor_count_change(view, evidence, change.desired,
+                                       monitor_->get_stable_duration());
   }
 
   Result<Decision> decide_change(const DrainChange& change) {

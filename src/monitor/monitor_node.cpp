@@ -123,19 +123,16 @@ class MonitorNode final : public Node {
 
   Task<Result<NameLookupReply>> answer_lookup(NameLookup lookup) {
     const MonitorIdentity identity{cluster_.cluster_id, instances_.front()->monitor->get_id()};
-    if (const uint32_t count = get_first_consensus().get_monitor_count();
-        lookup.monitor_count != count) {
-      co_return make_error(ErrorCode::invalid_argument,
-                           "the lookup is for {} monitors; the cluster has {}",
-                           lookup.monitor_count, count);
-    }
     if (lookup.receiver != identity) {
       co_return make_error(ErrorCode::invalid_argument,
                            "the lookup is for monitor {} of cluster {:x}", lookup.receiver.monitor,
                            to_integer(lookup.receiver.cluster_id));
     }
-    co_return names_.answer_lookup(lookup,
-                                   std::min<uint32_t>(process_state_.pair_count, max_pair_count));
+    const MonitorProcessState::Counts counts = process_state_.counts;
+    NameLookupReply reply =
+        names_.answer_lookup(lookup, std::min(counts.pair_count, max_pair_count));
+    reply.monitor_count = counts.monitor_count;
+    co_return reply;
   }
 
   const Consensus& get_first_consensus() const {
@@ -151,7 +148,8 @@ class MonitorNode final : public Node {
       append_missing_targets(cluster_, committed->added_targets);
     }
     const uint32_t known_count = get_pair_count(cluster_);
-    process_state_.pair_count = consensus.is_current() ? std::max(known_count, accepted_count) : 0;
+    process_state_.counts = {consensus.is_current() ? std::max(known_count, accepted_count) : 0,
+                             consensus.get_monitor_count()};
     while (!is_formatting_ && instances_.size() < std::min(known_count, accepted_count)) {
       if (!demultiplexer_) {
         demultiplexer_.emplace(context_.runtime, context_.node.address);

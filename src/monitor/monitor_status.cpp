@@ -22,7 +22,8 @@ MonitorStatus describe_monitor(const Monitor& monitor, MonitorId id, TimePoint n
   status.release = monitor.get_release(id);
   status.term = consensus->term;
   status.view_version = consensus->accepted.version;
-  if (consensus->condition != DiskCondition::current) {
+  if (consensus->condition != DiskCondition::current ||
+      (is_self && !monitor.get_consensus().is_voter())) {
     status.state = MonitorState::waiting;
     status.waiting_reason = is_self ? monitor.describe_wait() : "its disk is not proven current";
   } else if (consensus->is_disk_stalled && consensus->role != ConsensusRole::leader) {

@@ -34,6 +34,7 @@ NameLookupReply NameDirectory::answer_lookup(const NameLookup& lookup, uint32_t 
     if (published.is_current) {  // I16
       const View& view = *published.view;
       matches = {.generations = published.generations,
+                 .monitor_count = static_cast<uint32_t>(view.monitors.size()),
                  .matches_all = published.is_view_unconfirmed || !view.is_name_filter_complete() ||
                                 view.name_filter.is_saturated,
                  .may_know_host =

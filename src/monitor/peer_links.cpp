@@ -58,29 +58,18 @@ void PeerLinks::run_tick() {
     if (!peer_link_ids_[index]) {
       const std::vector<std::string> addresses = observer_.list_peer_addresses(MonitorId{index});
       if (addresses.empty()) {
-        break;
+        continue;
       }
       const std::string& address = addresses[context_.loop.get_random() % addresses.size()];
-      const uint64_t id =
+      peer_link_ids_[index] =
           add_link(context_.loop.connect({address, consensus_channel}), MonitorId{index});
-      links_.at(id).peer_address = address;
-      peer_link_ids_[index] = id;
     }
   }
 }
 
-bool PeerLinks::is_peer_address(MonitorId peer, const std::string& address) const {
-  return std::ranges::count(observer_.list_peer_addresses(peer), address) != 0;
-}
-
-void PeerLinks::close_replaced_links() {
-  for (uint32_t index = 0; index < peer_link_ids_.size(); ++index) {
-    const std::optional<uint64_t> id = peer_link_ids_[index];
-    if (id && !is_peer_address(MonitorId{index}, links_.at(*id).peer_address)) {
-      increment_counter<"membership.peer_link_replaced">();
-      close_link(*id);
-    }
-  }
+std::string_view PeerLinks::get_peer_address(MonitorId peer) const {
+  const std::optional<uint64_t> id = peer_link_ids_[to_integer(peer)];
+  return id ? links_.at(*id).peer_address : std::string_view();
 }
 
 bool PeerLinks::can_send(MonitorId peer) const {
@@ -101,8 +90,9 @@ bool PeerLinks::is_acceptable(const Link& link, const Message& message) {
   const bool is_expected_sender =
       link.peer ? message.sender == *link.peer : message.sender < identity_.monitor;
   if (message.receiver == identity_ && is_expected_sender &&
-      !observer_.list_peer_addresses(message.sender).empty()) {
-    return true;
+      to_integer(message.sender) < max_monitor_count &&
+      message.sender_address.size() <= max_name_size) {
+    return !observer_.list_peer_addresses(message.sender).empty();
   }
   increment_counter<"membership.peer_rejected">();
   if (!std::exchange(has_logged_mismatch_, true)) {
@@ -119,8 +109,12 @@ bool PeerLinks::is_acceptable(const Link& link, const Message& message) {
 bool PeerLinks::is_sender_unique(const Link& link, const Message& message) {
   const TimePoint now = context_.loop.get_time();
   const std::string name = get_monitor_name(nullptr, context_.cluster, message.sender);
-  if (!is_peer_address(message.sender, message.sender_address)) {
-    const std::string address = observer_.list_peer_addresses(message.sender).front();
+  const std::string address = observer_.list_peer_addresses(message.sender).front();
+  const auto* state = std::get_if<PeerState>(&message.payload);
+  if (message.sender_address != address &&
+      (state != nullptr ? !observer_.is_peer_admitted(message.sender, message.sender_address,
+                                                      state->consensus.status)
+                        : link.peer_address.empty())) {
     increment_counter<"membership.peer_address_rejected">();
     conflicts_.record_conflict(
         name, describe_address_conflict(name, message.sender_address, address), now);
@@ -150,10 +144,10 @@ void PeerLinks::handle_message(uint64_t link_id, Message& message) {
       close_link(*previous);
     }
     link.peer = message.sender;
-    link.peer_address = message.sender_address;
     link.peer_incarnation = message.sender_incarnation;
     peer_link_ids_[to_integer(message.sender)] = link_id;
   }
+  link.peer_address = message.sender_address;
   link.receive_time = context_.loop.get_time();
   observer_.on_peer_message(message.sender, message.payload);
 }

@@ -30,9 +30,13 @@ class PeerLinks {
 
     virtual void on_peer_message(MonitorId peer, PeerPayload& payload) = 0;
     virtual void on_peer_disconnect(MonitorId peer) = 0;
-    // Returns where `peer` may be; the first address is the one in the accepted view. The
+    // Returns where to connect to `peer`; the first address is the one in the accepted view. The
     // result is empty if there is no such monitor.
     virtual std::vector<std::string> list_peer_addresses(MonitorId peer) const = 0;
+    // Whether a process that has sent `status` may act as `peer`, although `address` is not the
+    // one in the accepted view.
+    virtual bool is_peer_admitted(MonitorId peer, const std::string& address,
+                                  const ConsensusStatus& status) const = 0;
   };
 
   PeerLinks(const NodeContext& context, MonitorIdentity identity, IdentityConflicts& conflicts,
@@ -41,14 +45,10 @@ class PeerLinks {
   Status listen();
   // Closes silent connections and opens missing ones.
   void run_tick();
-  // Closes the connections of processes that no longer have their monitor's address.
-  void close_replaced_links();
   // Whether there is a connection with room in its output queue.
   bool can_send(MonitorId peer) const;
-  // Requires a connection.
-  const std::string& get_peer_address(MonitorId peer) const {
-    return links_.at(peer_link_ids_[to_integer(peer)].value()).peer_address;
-  }
+  // Returns the address that the connected process has; empty if none has been heard.
+  std::string_view get_peer_address(MonitorId peer) const;
   // Requires can_send().
   void send(MonitorId peer, PeerPayload payload);
 
@@ -65,14 +65,13 @@ class PeerLinks {
     std::unique_ptr<Connection<Message, Message>> connection;
     std::optional<MonitorId> peer;  // Unknown until an accepted connection's first message.
     TimePoint receive_time;
-    std::string peer_address;
+    std::string peer_address;  // Empty until the first message.
     Incarnation peer_incarnation{};
   };
 
   uint64_t add_link(std::unique_ptr<Stream> stream, std::optional<MonitorId> peer);
   void handle_message(uint64_t link_id, Message& message);
   bool is_acceptable(const Link& link, const Message& message);
-  bool is_peer_address(MonitorId peer, const std::string& address) const;
   bool is_sender_unique(const Link& link, const Message& message);
   void close_link(uint64_t link_id);
 

@@ -27,19 +27,6 @@ bool has_new_state(const View& previous, const View& next) {
                              &ShardEntry::revision);
 }
 
-// A cold start can replace a monitor's address without a new version. It marks that address with
-// the view's version. See Consensus::set_monitor_address().
-bool is_same_view(View first, const View& second) {
-  for (size_t index = 0; index < std::min(first.monitors.size(), second.monitors.size()); ++index) {
-    const MonitorEntry& entry = second.monitors[index];
-    if (std::max(first.monitors[index].address_version, entry.address_version) == second.version) {
-      first.monitors[index].address = entry.address;
-      first.monitors[index].address_version = entry.address_version;
-    }
-  }
-  return encode(first) == encode(second);
-}
-
 uint64_t count_fence_timeouts() {
   return named_counter<"membership.fence_awaited"> + named_counter<"membership.fence_idle"> +
          named_counter<"membership.fence_unresponsive">;
@@ -85,7 +72,7 @@ void MembershipObserver::record_view(const View& view) {
     views_.erase(views_.lower_bound(view.version), views_.end());
     view_ = {};
   }
-  if (!is_same_view(views_.try_emplace(view.version, view).first->second, view)) {
+  if (encode(views_.try_emplace(view.version, view).first->second) != encode(view)) {
     on_violation_({"I16", fmt::format("two different views have version {}", view.version)});
   }
   if (view.version <= view_.version && !view_.shards.empty()) {
@@ -110,19 +97,20 @@ void MembershipObserver::record_known_epoch(size_t host, HostEpoch epoch) {
   }
 }
 
-void MembershipObserver::record_lease_grant(size_t monitor, size_t host) {
+void MembershipObserver::record_lease_grant(size_t monitor, size_t host, size_t monitor_count) {
   const ClusterConfig& config = simulator_.get_cluster_config();
   const Duration now = simulator_.get_time();
   std::vector<Duration>& times = grant_times_[host];
   times.resize(config.monitors.size(), -1h);
   times[monitor] = now;
   std::vector<Duration> sorted_times = times;
+  sorted_times.resize(monitor_count);
   std::ranges::sort(sorted_times, std::greater());
-  const Duration end = sorted_times[times.size() / 2] + config.hosts[host].settings.lease_timeout *
-                                                            (100 + max_lease_extension) / 100;
+  const Duration end = sorted_times[monitor_count / 2] + config.hosts[host].settings.lease_timeout *
+                                                             (100 + max_lease_extension) / 100;
   std::vector<Interval>& leases = history_.hosts[host].possible_leases;
   if (!leases.empty() && leases.back().end >= now) {
-    leases.back().end = end;
+    leases.back().end = std::max(leases.back().end, end);
   } else if (end > now) {
     leases.push_back({now, end});
   }
@@ -147,7 +135,7 @@ void MembershipObserver::parse_output(const OutputBatch& batch, ByteView frames)
                answer != nullptr && host) {
       record_known_epoch(*host, answer->epoch);
       if (answer->lease_duration > 0ns) {
-        record_lease_grant(*monitor, *host);
+        record_lease_grant(*monitor, *host, answer->monitor_count);
       }
     }
   }

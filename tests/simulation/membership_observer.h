@@ -32,7 +32,7 @@ class MembershipObserver {
  private:
   void record_view(const View& view);
   void record_known_epoch(size_t host, HostEpoch epoch);
-  void record_lease_grant(size_t monitor, size_t host);
+  void record_lease_grant(size_t monitor, size_t host, size_t monitor_count);
   void parse_output(const OutputBatch& batch, ByteView frames);
   void check_succession(const View& view);
   void record_rollback();

@@ -40,10 +40,12 @@ std::string describe_drain_wait(const ClusterStatus& status, const std::string& 
                      get_state_name(target->state));
 }
 
-Task<Result<std::vector<std::string>>> apply_to_pair(AdminContext pair, bool accepts_data_loss,
+Task<Result<std::vector<std::string>>> apply_to_pair(AdminContext pair, ApplyOptions options,
                                                      Duration timeout) {
-  return apply_config(pair.loop, pair.cluster, DesiredConfig::make_from_config(pair.cluster),
-                      accepts_data_loss, timeout);
+  DesiredConfig desired = DesiredConfig::make_from_config(pair.cluster);
+  desired.allows_monitor_removal = options.allows_monitor_removal;
+  return apply_config(pair.loop, pair.cluster, std::move(desired), options.accepts_data_loss,
+                      timeout);
 }
 
 Task<> print_kept_hosts(const PairSet& pairs) {
@@ -63,18 +65,18 @@ Task<> print_kept_hosts(const PairSet& pairs) {
 
 }  // namespace
 
-Task<Result<size_t>> apply_config_file(AdminContext context, bool accepts_data_loss,
+Task<Result<size_t>> apply_config_file(AdminContext context, ApplyOptions options,
                                        Duration timeout) {
   const PairSet pairs(context);
   std::vector<Result<std::vector<std::string>>> results(pairs.get_count());
-  results[0] = co_await apply_to_pair(pairs.get_context(PairIndex{}), accepts_data_loss, timeout);
+  results[0] = co_await apply_to_pair(pairs.get_context(PairIndex{}), options, timeout);
   // Pair 0 validates the list of pairs. Its outage must not keep the others from being repaired.
   const bool is_refused = !results[0] && results[0].error().code != ErrorCode::timeout &&
                           results[0].error().code != ErrorCode::unavailable;
   co_await for_each_index(
       is_refused ? 0 : results.size() - 1, max_pair_count, [&](uint64_t offset) {
         const AdminContext pair = pairs.get_context(static_cast<PairIndex>(offset + 1));
-        return store_result(apply_to_pair(pair, accepts_data_loss, timeout), results[offset + 1]);
+        return store_result(apply_to_pair(pair, options, timeout), results[offset + 1]);
       });
   size_t change_count = 0;
   for (size_t index = 0; index < results.size(); ++index) {

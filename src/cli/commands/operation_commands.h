@@ -5,9 +5,14 @@
 
 namespace fencevol {
 
+struct ApplyOptions {
+  bool accepts_data_loss = false;
+  bool allows_monitor_removal = false;
+};
+
 // Commits the configuration's volume size, min_copies, addresses and list of hosts, and prints each
 // change. Returns the number of changes.
-Task<Result<size_t>> apply_config_file(AdminContext context, bool accepts_data_loss,
+Task<Result<size_t>> apply_config_file(AdminContext context, ApplyOptions options,
                                        Duration timeout);
 
 // Returns when the target serves no shard and no commit waits for it.

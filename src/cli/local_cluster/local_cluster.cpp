@@ -84,8 +84,11 @@ Status kill_nodes(const std::vector<LocalNode>& nodes) {
 }
 
 // A node still runs if it was removed by an edit of the configuration file.
-Status destroy_removed_nodes(const LocalCluster& cluster) {
+Status destroy_removed_nodes(const LocalCluster& cluster, std::string_view name_prefix = {}) {
   for (const std::string& name : list_removed_nodes(cluster.directory, *cluster.config)) {
+    if (!name.starts_with(name_prefix)) {
+      continue;
+    }
     NodeConfig config;
     config.name = name;
     if (Status status = kill_nodes({LocalNode(cluster.directory, {.config = &config})}); !status) {
@@ -176,10 +179,10 @@ Status stop_role(const LocalCluster& cluster, NodeRole role) {
 }
 
 Task<Status> apply_config_and_wait(AdminContext context, const LocalCluster& cluster,
-                                   bool accepts_data_loss, Duration timeout) {
+                                   ApplyOptions options, Duration timeout) {
   Status status = co_await wait_for_cluster(context, cluster.nodes, ReadinessGoal::quorum, timeout);
   if (status) {
-    status = (co_await apply_config_file(context, accepts_data_loss, timeout)).map([](size_t) {});
+    status = (co_await apply_config_file(context, options, timeout)).map([](size_t) {});
   }
   co_return status
       ? co_await wait_for_cluster(context, cluster.nodes, ReadinessGoal::serving, timeout)
@@ -225,9 +228,14 @@ Status start_local_cluster(const std::string& directory, const LocalClusterOptio
   cluster->lock = {};
   status = status.and_then([&] {
     return run_admin_command(config, [&](AdminContext context) {
-      return apply_config_and_wait(context, *cluster, options.accepts_data_loss, timeout);
+      return apply_config_and_wait(context, *cluster,
+                                   {options.accepts_data_loss, options.monitor_count.has_value()},
+                                   timeout);
     });
   });
+  if (status && options.monitor_count) {
+    status = destroy_removed_nodes(*cluster, "monitor-");
+  }
   if (!status) {
     return make_error(status.error().code,
                       "{}\n`fencevol cluster down --dir {}` stops the nodes that are running",

@@ -82,14 +82,16 @@ Status add_nodes(ConfigDocument& document, NodeRole role, size_t total_count) {
 // The monitors would refuse the same changes, but only after the file has been written.
 Status set_monitor_count(ConfigDocument& document, size_t monitor_count) {
   const size_t previous_count = count_nodes(document, NodeRole::monitor);
-  const bool can_grow =
-      previous_count > 1 && count_nodes(document, NodeRole::target) == targets_per_pair;
-  if (monitor_count < previous_count || (monitor_count > previous_count && !can_grow)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "--monitors {}: the cluster has {} monitors; none can be removed, and more "
-                      "can be added only to three or more, with one pair",
-                      monitor_count, previous_count);
+  if (monitor_count != previous_count && std::min(monitor_count, previous_count) == 1) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "--monitors {}: the cluster has {}, and the number changes only between 3 and {}",
+        monitor_count, previous_count, max_monitor_count);
   }
+  // The monitors are the first nodes of a document.
+  const auto first = document.nodes.begin();
+  document.nodes.erase(first + static_cast<int>(std::min(monitor_count, previous_count)),
+                       first + static_cast<int>(previous_count));
   return add_nodes(document, NodeRole::monitor, monitor_count);
 }
 

@@ -114,6 +114,9 @@ Status check_running_nodes(const std::string& directory, const ClusterConfig& pr
                         "{} is running; run `fencevol cluster down` before changing lease_timeout",
                         node.config->name);
     }
+    if (!kept && node.role == NodeRole::monitor) {
+      continue;  // It is stopped after its removal is committed.
+    }
     if (!kept || (node.role != NodeRole::host && kept->config->address != node.config->address)) {
       return make_error(ErrorCode::busy,
                         "{0} is running; run `fencevol cluster stop --dir {1} {0}` before removing "

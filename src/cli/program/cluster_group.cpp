@@ -48,7 +48,7 @@ class ClusterGroup final : public CommandGroup {
     up.add_option("--hosts", options_.host_count, "Number of hosts; default 4")
         ->check(CLI::Range(size_t{1}, max_local_host_count));
     up.add_option("--monitors", options_.monitor_count,
-                  "Number of monitors; default 3, and a larger number adds monitors online")
+                  "Number of monitors; default 3, and another number takes effect online")
         ->check(CLI::IsMember({1, 3, 5, 7, 9}));
     up.add_option("--pairs", options_.pair_count,
                   "Number of target pairs; default 1, and a larger number adds pairs online")

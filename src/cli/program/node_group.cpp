@@ -135,6 +135,8 @@ class NodeGroup final : public CommandGroup {
         "Give the running cluster the file's volume_size, min_copies, addresses and nodes",
         [this](AdminContext context) { return apply_configuration(context); });
     add_data_loss_flag(apply, accepts_data_loss_);
+    apply.add_flag("--remove-monitors", allows_monitor_removal_,
+                   "Remove the last monitors, which the file no longer lists");
 
     CLI::App& finalize = line_.add_admin_command(
         *line_.get_root().add_subcommand("upgrade", "Upgrade the cluster node by node"), "finalize",
@@ -176,8 +178,8 @@ class NodeGroup final : public CommandGroup {
   }
 
   Task<Status> apply_configuration(AdminContext context) const {
-    const Result<size_t> count =
-        co_await apply_config_file(context, accepts_data_loss_, line_.get_timeout());
+    const Result<size_t> count = co_await apply_config_file(
+        context, {accepts_data_loss_, allows_monitor_removal_}, line_.get_timeout());
     co_return count.map([](size_t change_count) {
       set_outcome_field("change_count", change_count);
       fmt::print("changes applied: {}\n", change_count);
@@ -214,6 +216,7 @@ class NodeGroup final : public CommandGroup {
   std::string requester_name_;
   bool is_held_ = false;
   bool accepts_data_loss_ = false;
+  bool allows_monitor_removal_ = false;
 };
 
 }  // namespace

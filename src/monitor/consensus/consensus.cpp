@@ -15,6 +15,7 @@ namespace {
 // After it has voted, a monitor leaves the election this long to finish.
 constexpr Duration campaign_delay = 150ms;
 constexpr Backoff campaign_backoff{4 * campaign_delay, 16 * campaign_delay};
+constexpr Duration resignation_duration = 16 * campaign_delay;
 
 }  // namespace
 
@@ -68,7 +69,7 @@ bool Consensus::has_quorum(TimePoint now) const {
     return committed_.term == state_.term && has_majority(now, [](const auto&) { return true; });
   }
   const ConsensusStatus* leader = find_leader(now);
-  return is_current() && leader != nullptr && leader->committed.term == state_.term;
+  return is_current() && is_voter() && leader != nullptr && leader->committed.term == state_.term;
 }
 
 bool Consensus::is_in_service(TimePoint now) const {
@@ -99,7 +100,6 @@ ConsensusStatus Consensus::get_status(TimePoint now) const {
           is_current() && is_durable() && !is_leader() && find_leader(now) == nullptr,
       .confirmed_cold_start = durable_.view->confirmed_cold_start,
       .is_in_service = is_in_service(now),
-      .monitor_count = static_cast<uint32_t>(durable_.view->monitors.size()),
       .is_disk_stalled = floor_stall_ >= min_reported_disk_stall ||
                          (writing_ && now - write_time_ >= min_reported_disk_stall)};
 }
@@ -256,9 +256,14 @@ void Consensus::run_tick(TimePoint now) {
       increment_counter<"membership.leader_resigned">();
       role_ = ConsensusRole::follower;
     }
-  } else {
+  } else if (now >= next_campaign_time_) {
     start_campaign(now);
   }
+}
+
+void Consensus::resign_leadership(TimePoint now) {
+  role_ = ConsensusRole::follower;
+  next_campaign_time_ = now + resignation_duration;
 }
 
 // An election takes a round trip, which is unknown, so the delay grows with each one that fails.
@@ -370,19 +375,15 @@ bool Consensus::discard_abandoned_state() {
 
 bool Consensus::has_reported(MonitorId peer) const {
   const std::optional<ConsensusStatus>& status = peers_[to_integer(peer)].status;
-  // I22: until it has stored this monitor's addition, it may sync floors with a smaller majority.
-  if (status && status->condition == DiskCondition::current &&
-      status->monitor_count <= to_integer(self_)) {
-    return false;
-  }
   return status && !state_.generations.is_superseded(peer, status->generations) &&
          status->generations.get_generation(self_) == state_.generations.get_generation(self_);
 }
 
 // I16. Either enough current monitors have reported to intersect every majority that included this
-// one, or every monitor has, and nothing shows that a majority of the disks lacks writes.
+// one, or every monitor has, and nothing shows that a majority of the disks lacks writes. A
+// monitor that the view lacks recovers too, so that it votes from the moment of its addition.
 void Consensus::continue_recovery(bool is_confirmed_by_members, Duration wall_time) {
-  if (!is_collecting_reports() || !is_voter()) {
+  if (!is_collecting_reports()) {
     return;
   }
   size_t report_count = 1;
@@ -397,7 +398,8 @@ void Consensus::continue_recovery(bool is_confirmed_by_members, Duration wall_ti
     }
   }
   const size_t majority = get_majority(get_monitor_count());
-  const bool has_all_reports = report_count == get_monitor_count() && intact_disk_count >= majority;
+  const bool has_all_reports =
+      is_voter() && report_count == get_monitor_count() && intact_disk_count >= majority;
   if (current_count >= majority) {
     finish_recovery();
   } else if (has_all_reports && is_confirmed_by_members) {
@@ -408,15 +410,6 @@ void Consensus::continue_recovery(bool is_confirmed_by_members, Duration wall_ti
 uint64_t Consensus::get_known_floor() const {
   return std::max({state_.get_newest_cold_start().number, state_.generations.get_epoch_floor(),
                    state_.view->epoch_floor});
-}
-
-void Consensus::set_monitor_address(MonitorId monitor, std::string address) {
-  auto view = std::make_shared<View>(*state_.view);
-  MonitorEntry& entry = view->monitors.at(to_integer(monitor));
-  entry.address = std::move(address);
-  entry.address_version = view->version;
-  state_.view = std::move(view);
-  is_dirty_ = true;
 }
 
 void Consensus::revoke_view_confirmation(Duration wall_time) {

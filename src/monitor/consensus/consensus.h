@@ -75,7 +75,6 @@ struct ConsensusStatus {
   Generation confirmed_cold_start;  // Of the accepted view.
   bool is_in_service =
       false;  // It is part of a majority of current monitors with a confirmed view.
-  uint32_t monitor_count = 0;    // In the accepted view.
   bool is_disk_stalled = false;  // For `status`; see min_reported_disk_stall.
   bool operator==(const ConsensusStatus&) const = default;
 };
@@ -107,13 +106,12 @@ class Consensus {
   bool discard_abandoned_state();
   // Ends the recovery if there are enough reports. `is_confirmed_by_members`: see MemberViews.
   void continue_recovery(bool is_confirmed_by_members, Duration wall_time);
-  // Changes the accepted view in place, before a recovery is durable. Safety depends on no address,
-  // and the next leader's copy replaces the others.
-  void set_monitor_address(MonitorId monitor, std::string address);
   // Starts a cold start without a recovery.
   void revoke_view_confirmation(Duration wall_time);
   // Becomes a candidate in the next term. Requires is_current().
   void start_election();
+  // Becomes a follower, and lets the other monitors start the next elections.
+  void resign_leadership(TimePoint now);
   // Requires can_propose(). `view.version` follows that of the committed view.
   void propose(View view);
   // Operator override of I16. `member_view` is the newest view that a member offered, or null.
@@ -133,12 +131,13 @@ class Consensus {
   // Whether this monitor is, or follows, a leader that has committed in its term.
   bool has_quorum(TimePoint now) const;
   const Generations& get_generations() const { return state_.generations; }
-  // Majorities are those of the accepted view, committed or not. An addition is proposed only after
-  // a commit in the leader's term, so all majorities that can be in use intersect.
+  // Majorities are those of the accepted view, committed or not. A change of their number is
+  // proposed only after a commit in the leader's term, so all majorities that can be in use
+  // intersect.
   uint32_t get_monitor_count() const {
     return state_.view->monitors.empty() ? file_monitor_count_ : state_.view->monitors.size();
   }
-  // False for a monitor that is yet to be added.
+  // False for a monitor that is yet to be added, or that knows of its removal.
   bool is_voter() const { return to_integer(self_) < get_monitor_count(); }
   Incarnation get_process() const { return process_; }
   uint64_t get_term() const { return state_.term; }
@@ -189,6 +188,7 @@ class Consensus {
   ConsensusRole role_ = ConsensusRole::follower;
   bool is_dirty_ = false;
   uint32_t election_count_ = 0;  // Since the last commit.
+  std::optional<TimePoint> next_campaign_time_;
 
   std::optional<ConsensusState> writing_;
   TimePoint write_time_;  // Of the last start, progress or end of a write.

@@ -141,22 +141,32 @@ Presence MemberRegistry::get_presence(Incarnation incarnation, TimePoint now) co
 }
 
 std::vector<std::string> MemberRegistry::list_unobserved_addresses(const View& view,
+                                                                   const ClusterConfig& cluster,
                                                                    TimePoint now) const {
-  std::vector<std::string> addresses;
-  const auto add_if_unheard = [&](Incarnation incarnation, const std::string& address) {
-    if (get_presence(incarnation, now).silence >= lease_timeout_) {
-      addresses.push_back(address);
-    }
-  };
-  for (uint32_t index = 0; index < view.targets.size(); ++index) {
-    add_if_unheard(get_incarnation(TargetId{index}), view.targets[index].address);
+  if (now - listening_since_ < lease_timeout_) {
+    return {};
+  }
+  std::set<std::string_view> addresses;
+  for (const TargetEntry& target : view.targets) {
+    addresses.insert(target.address);
   }
   for (const HostEntry& host : view.hosts) {
     if (!host.is_removed && !host.address.empty()) {
-      add_if_unheard(host.incarnation, host.address);
+      addresses.insert(host.address);
     }
   }
-  return addresses;
+  for (const std::vector<NodeConfig>* nodes : {&cluster.targets, &cluster.hosts}) {
+    for (const NodeConfig& node : *nodes) {
+      addresses.insert(node.address);
+    }
+  }
+  for (const auto& [incarnation, record] : records_) {
+    if (get_presence(incarnation, now).silence < lease_timeout_) {
+      std::visit([&](const auto& member) { addresses.erase(member.address); },
+                 record.heartbeat.member);
+    }
+  }
+  return {addresses.begin(), addresses.end()};
 }
 
 Observation MemberRegistry::make_observation(const View& view, TimePoint now) const {

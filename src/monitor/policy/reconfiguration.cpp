@@ -22,13 +22,21 @@ void record_change(ViewDraft& draft, std::string subject, std::string_view previ
                   fmt::format("changed from {} to {}", previous, next));
 }
 
+void set_monitor_address(ViewDraft& draft, MonitorId monitor, const std::string& address) {
+  View& view = draft.edit_view();
+  MonitorEntry& entry = view.monitors.at(to_integer(monitor));
+  entry.address = address;
+  entry.address_version = view.version;
+}
+
 template <class Entry>
 Status check_same_nodes(std::string_view key, const std::vector<Entry>& current,
                         const std::vector<Entry>& desired) {
   if (!std::ranges::equal(current, desired, {}, &Entry::name, &Entry::name)) {
     return make_error(ErrorCode::invalid_argument, "{}: {} cannot change after `format`", key,
-                      key == "monitors" ? "more can be appended, but the entries' names and order"
-                                        : "their number, names and order");
+                      key == "monitors"
+                          ? "entries can be added and removed at the end, but their names and order"
+                          : "their number, names and order");
   }
   for (const Entry& entry : desired) {
     if (entry.address.empty() || entry.address.size() > max_name_size) {
@@ -139,9 +147,7 @@ class Reconfiguration {
         return make_running_error(entry.name, entry.address);
       }
       increment_counter<"membership.monitor_moved">();
-      View& next = draft_.edit_view();
-      next.monitors[index].address = address;
-      next.monitors[index].address_version = next.version;
+      set_monitor_address(draft_, MonitorId{index}, address);
       record_change(draft_, entry.name, entry.address, address);
     }
     return {};
@@ -290,6 +296,16 @@ void record_move(View& view, TargetId target) {
   if (std::ranges::count(view.unrecorded_moves, target) == 0) {
     view.unrecorded_moves.push_back(target);
   }
+}
+
+Decision decide_found_monitor(const View& view, MonitorId monitor, const std::string& address) {
+  increment_counter<"membership.monitor_found">();
+  ViewDraft draft(view);
+  const MonitorEntry& entry = view.monitors.at(to_integer(monitor));
+  set_monitor_address(draft, monitor, address);
+  draft.add_event("configuration", entry.name,
+                  fmt::format("found at {} instead of {}", address, entry.address));
+  return *draft.take_decision();
 }
 
 void skip_move_proof(ViewDraft& draft) {

@@ -18,6 +18,7 @@ struct DesiredConfig {
   std::vector<NodeAddress> added_targets;
   uint32_t data_shard_count = 0;  // Of new pairs.
   std::vector<NodeAddress> spares;
+  bool allows_monitor_removal = false;
 };
 
 // A file keeps listing a replaced target. Returns `desired` with the spare that `view` has instead.
@@ -26,6 +27,8 @@ DesiredConfig apply_replacements(const View& view, DesiredConfig desired);
 // Starts the waits of move_proof.h.
 void record_move(View& view, TargetId target);
 void move_target(ViewDraft& draft, TargetId target, const std::string& address);
+// Records that a monitor's current generation runs at `address`.
+Decision decide_found_monitor(const View& view, MonitorId monitor, const std::string& address);
 // For an operator's override of the waits of move_proof.h.
 void skip_move_proof(ViewDraft& draft);
 

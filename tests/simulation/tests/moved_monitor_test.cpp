@@ -1,6 +1,4 @@
 // A monitor that returns at an address that the view lacks.
-#include "cluster/monitor_locator.h"
-#include "protocol/channels.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -28,8 +26,8 @@ class MovedMonitor : public Scenario {
   ClusterConfig& config = simulator.get_cluster_config();
 };
 
-// monitor-0 ends its recovery and closes its link to monitor-2 while that one still listens.
-TEST_F(MovedMonitor, CountsAPeerThatHasClosedItsLinkDuringTheColdStart) {
+// monitor-0 ends its recovery while monitor-2 still listens.
+TEST_F(MovedMonitor, KeepsVotingAfterAColdStartWithTheNewFile) {
   get_monitor(0).machine.cut_power();
   get_monitor(1).machine.cut_power();
   move_last_monitor();
@@ -41,24 +39,34 @@ TEST_F(MovedMonitor, CountsAPeerThatHasClosedItsLinkDuringTheColdStart) {
   simulator.run_for(6s);
   const ClusterStatus status = fetch_status();
   ASSERT_TRUE(status.has_quorum);
-  EXPECT_EQ(status.monitors[2].state, MonitorState::down);
+  EXPECT_NE(status.monitors[2].state, MonitorState::down);
+  EXPECT_EQ(status.view.monitors[2].address, config.monitors[2].address);
   expect_config_apply_to_restore_redundancy();
 }
 
-// The announcement stems from a view that was never committed.
-TEST_F(MovedMonitor, ConfigApplyAcceptsAMonitorThatAlreadyVotesAtTheNewAddress) {
-  move_last_monitor();
-  const AddressAnnouncement announcement{
-      {config.cluster_id, MonitorId{2}},
-      {.name = config.monitors[2].name, .address = config.monitors[2].address}};
-  for (const size_t index : {0, 1}) {
-    ASSERT_TRUE(simulator.run_task(call_remote<std::monostate>(
-        cluster.get_controller_loop(), {config.monitors[index].address, announcement_channel},
-        announcement, 1s)));
+// The disk and the marker are intact, so it is the same generation.
+TEST_F(MovedMonitor, VotesAtAnotherAddressIfTheQuorumNeedsIt) {
+  for (const size_t moved : {0, 2}) {
+    get_monitor(1).process->kill_process();
+    get_monitor(moved).process->kill_process();
+    config.monitors[moved].address += "0";
+    cluster.start_node(get_monitor(moved));
+    simulator.run_for(6s);
+    EXPECT_EQ(fetch_status().view.monitors[moved].address, config.monitors[moved].address);
+    save_blocks(open_client(0), 0);
+    cluster.start_node(get_monitor(1));
+    ASSERT_NO_FATAL_FAILURE(wait_until_healthy());
   }
+}
+
+// A recovery would supersede the machine at the address in the view.
+TEST_F(MovedMonitor, NewGenerationAtAnotherAddressWaitsForConfigApply) {
+  move_last_monitor();
   cluster.start_node(get_monitor(2));
   simulator.run_for(6s);
-  ASSERT_NE(fetch_status().monitors[2].state, MonitorState::down);
+  const ClusterStatus status = fetch_status();
+  EXPECT_EQ(status.monitors[2].state, MonitorState::down);
+  EXPECT_NE(status.view.monitors[2].address, config.monitors[2].address);
   expect_config_apply_to_restore_redundancy();
 }
 

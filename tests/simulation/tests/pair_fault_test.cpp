@@ -27,7 +27,7 @@ Task<Status> inject_fault_sequence(FaultContext& context) {
 
 class PairFaults : public testing::WithParamInterface<uint64_t>, public PairScenario {
  protected:
-  PairFaults() : PairScenario(GetParam()) {}
+  explicit PairFaults(size_t monitor_count = 3) : PairScenario(GetParam(), monitor_count) {}
 
   // The clients' tasks refer to the workloads.
   ~PairFaults() override {
@@ -86,12 +86,15 @@ class PairFaults : public testing::WithParamInterface<uint64_t>, public PairScen
     }
   }
 
+  // Runs the workloads, the faults and `tasks` for 20 s, and checks the results.
+  void run_faults(TaskScope& tasks);
+
   std::deque<Workload> workloads;
   std::vector<std::pair<std::string, PairIndex>> permanent_disks;
   size_t permanent_count = 0;
 };
 
-TEST_P(PairFaults, EveryPairKeepsItsPromises) {
+void PairFaults::run_faults(TaskScope& tasks) {
   for (size_t pair = 0; pair < pair_count; ++pair) {
     run_step(workloads.emplace_back(cluster.get_pair(pair), false).start_clients());
   }
@@ -101,7 +104,7 @@ TEST_P(PairFaults, EveryPairKeepsItsPromises) {
     sequences.spawn(inject_fault_sequence(faults), [](const Status&) {});
     sequences.spawn(change_names(cluster.get_time() + 20s));
   }
-  ASSERT_TRUE(simulator.run_until([&] { return sequences.is_empty(); }, 120s));
+  ASSERT_TRUE(simulator.run_until([&] { return sequences.is_empty() && tasks.is_empty(); }, 120s));
   SCOPED_TRACE(fmt::format("faults:\n{}", fmt::join(faults.fault_log, "\n")));
 
   for (Workload& workload : workloads) {
@@ -116,6 +119,49 @@ TEST_P(PairFaults, EveryPairKeepsItsPromises) {
   }
 }
 
+TEST_P(PairFaults, EveryPairKeepsItsPromises) {
+  TaskScope no_tasks;
+  run_faults(no_tasks);
+}
+
+// The removed monitors keep running, and the nodes' file keeps listing them.
+class MonitorCountFaults : public PairFaults {
+ protected:
+  MonitorCountFaults() : PairFaults(5) {}
+
+  // As `config apply` does, with repetitions until it succeeds.
+  Task<> apply_monitor_count(size_t count) {
+    for (size_t index = 0; index < pair_count; ++index) {
+      SimulatedCluster& pair = cluster.get_pair(index);
+      DesiredConfig desired = DesiredConfig::make_from_config(pair.get_config());
+      desired.monitors.resize(count);
+      desired.allows_monitor_removal = true;
+      while (!co_await apply_config(pair.get_controller_loop(), pair.get_config(), desired, false,
+                                    3s)) {
+        co_await cluster.sleep(100ms);
+      }
+    }
+  }
+
+  Task<> change_monitor_counts() {
+    for (const size_t count : {3, 5, 3}) {
+      co_await apply_monitor_count(count);
+    }
+  }
+};
+
+TEST_P(MonitorCountFaults, EveryPairKeepsItsPromises) {
+  TaskScope changes;
+  changes.spawn(change_monitor_counts());
+  run_faults(changes);
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    EXPECT_EQ(cluster.get_pair(pair).get_observer().get_view().monitors.size(), 3);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MonitorCountFaults,
+                         testing::Range<uint64_t>(0,
+                                                  read_environment("FENCEVOL_PAIR_SEED_COUNT", 4)));
 INSTANTIATE_TEST_SUITE_P(Seeds, PairFaults,
                          testing::Range<uint64_t>(0, read_environment("FENCEVOL_PAIR_SEED_COUNT",
                                                                       16)));

@@ -25,7 +25,8 @@ class PairScenario : public testing::Test {
   static constexpr HostSettings host_settings{.cache_size = 4 * mebibyte,
                                               .dirty_limit = 2 * mebibyte};
 
-  explicit PairScenario(uint64_t seed = 1) : seed(seed), cluster(seed, make_config()) {}
+  explicit PairScenario(uint64_t seed = 1, size_t monitor_count = 3)
+      : seed(seed), cluster(seed, make_config(monitor_count)) {}
 
   // Every host joins every pair.
   void SetUp() override {
@@ -58,8 +59,9 @@ class PairScenario : public testing::Test {
   Simulator& simulator = cluster.get_simulator();
 
  private:
-  static ClusterConfig make_config() {
-    ClusterConfig config = make_cluster_config(3, targets_per_pair * pair_count, host_count);
+  static ClusterConfig make_config(size_t monitor_count) {
+    ClusterConfig config =
+        make_cluster_config(monitor_count, targets_per_pair * pair_count, host_count);
     config.volume_size = 64 * gibibyte;
     config.data_shard_count = 2;
     config.shard_group_count = 1;

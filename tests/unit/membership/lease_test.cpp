@@ -118,6 +118,18 @@ TEST(RenewableLeaseTest, NeedsAMajorityOfTheMonitorsThatItsGrantsList) {
   EXPECT_FALSE(lease.is_held(start_time + 2s));
 }
 
+TEST(RenewableLeaseTest, RemovedMonitorsFormNoMajorityWithOneThatKnowsOfTheRemoval) {
+  for (const uint32_t count : {3, 4}) {
+    RenewableLease lease(identity.epoch);
+    lease.add_grant(MonitorId{3}, start_time + 5s, {}, 5, start_time);
+    lease.add_grant(MonitorId{4}, start_time + 5s, {}, 5, start_time);
+    lease.add_grant(MonitorId{0}, start_time + 5s, {}, count, start_time);
+    EXPECT_FALSE(lease.is_held(start_time));
+    lease.add_grant(MonitorId{1}, start_time + 5s, {}, count, start_time);
+    EXPECT_TRUE(lease.is_held(start_time));
+  }
+}
+
 TEST(RenewableLeaseTest, RunsUntilTheGrantsOfAMajorityExpire) {
   RenewableLease lease(identity.epoch);
   lease.add_grant(MonitorId{0}, start_time + 5s, {}, 3, start_time);

@@ -1,7 +1,7 @@
 // Random faults against the rules of ViewChecker, followed by a check of liveness.
 // FENCEVOL_SEED_COUNT sets the number of seeds, and FENCEVOL_FIRST_SEED the first one.
 
-#include "monitor/policy/monitor_addition.h"
+#include "monitor/policy/monitor_count_rules.h"
 #include "simulation/simulator/environment.h"
 #include "unit/membership/test_cluster.h"
 
@@ -32,8 +32,9 @@ class FaultRun : private TestCluster {
     expect_recovery();
   }
 
-  // The cluster starts with three monitors, and gets the others during the faults.
-  void run_faults_with_additions() {
+  // The cluster starts with three monitors, and gets and loses the others during the faults.
+  // Removed monitors keep running, and are added again with their old state.
+  void run_faults_with_count_changes() {
     const std::vector<NodeConfig> monitors = config.monitors;
     config.monitors.resize(3);
     format_monitors();
@@ -52,16 +53,20 @@ class FaultRun : private TestCluster {
         heal_all_faults();
         simulator.run_for(random_.draw_duration(0s, 3s));
       }
-      // The next fault then interrupts the addition.
-      const bool is_proposed = propose_addition();
+      // The next fault then interrupts the change.
+      const bool is_proposed = propose_count_change();
+      if (const size_t count = get_view().monitors.size(); count == desired_count_) {
+        desired_count_ = count == 3 ? config.monitors.size() : 3;
+      }
       simulator.run_for(is_proposed ? random_.draw_duration(0s, 5ms) : 0s);
       inject_fault();
       simulator.run_for(random_.draw_duration(0s, random_.draw_one_of<Duration>({2ms, 50ms, 1s})));
       checker.check_leases();
     }
     heal_all_faults();
+    desired_count_ = config.monitors.size();
     EXPECT_TRUE(wait_until([this] {
-      propose_addition();
+      propose_count_change();
       return get_view().monitors.size() == config.monitors.size();
     }));
     expect_recovery();
@@ -69,20 +74,24 @@ class FaultRun : private TestCluster {
 
  private:
   // Unlike `config apply`, it does not check that the monitors run, on which no safety depends.
-  bool propose_addition() {
+  bool propose_count_change() {
     const std::string leader_name = find_leader();
     if (leader_name.empty() || !are_voters_current()) {
       return false;
     }
     Monitor& leader = *find_monitor(leader_name);
     const View& view = leader.get_view();
-    if (view.monitors.size() == config.monitors.size() ||
-        leader.get_consensus().is_view_unconfirmed()) {
+    if (view.monitors.size() == desired_count_ || leader.get_consensus().is_view_unconfirmed()) {
       return false;
     }
-    Result<Decision> decision = decide_monitor_addition(
-        view, DesiredConfig::make_from_config(config), std::vector(view.monitors.size(), true),
-        leader.get_monitor_count_age());
+    if (to_integer(leader.get_id()) >= desired_count_) {
+      leader.resign_leadership();
+      return false;
+    }
+    DesiredConfig desired = DesiredConfig::make_from_config(config);
+    desired.monitors.resize(desired_count_);
+    Result<Decision> decision = decide_monitor_count_change(view, leader.collect_current_evidence(),
+                                                            desired, leader.get_stable_duration());
     if (decision) {
       proposed_count_ = std::max(proposed_count_, decision->view.monitors.size());
       leader.propose_decision(std::move(*decision));
@@ -250,6 +259,7 @@ class FaultRun : private TestCluster {
   const std::vector<std::string> names_;
   std::map<std::string, DiskSnapshot> snapshots_;
   size_t proposed_count_ = config.monitors.size();  // The most monitors that a view has had.
+  size_t desired_count_ = config.monitors.size();
 };
 
 constexpr uint64_t batch_count = 8;
@@ -267,12 +277,12 @@ TEST_P(RandomFaultTest, ViewsAgreeAndNoLeaseOutlivesItsEpoch) {
   }
 }
 
-TEST_P(RandomFaultTest, AddedMonitorsSplitNoViewAndProlongNoLease) {
+TEST_P(RandomFaultTest, AddedAndRemovedMonitorsSplitNoViewAndProlongNoLease) {
   const uint64_t first_seed = read_environment("FENCEVOL_FIRST_SEED", 1);
   const uint64_t seed_count = read_environment("FENCEVOL_SEED_COUNT", 200) / 4;
   for (uint64_t seed = first_seed + GetParam(); seed < first_seed + seed_count;
        seed += batch_count) {
-    FaultRun(seed, seed % 4 == 0 ? 7 : 5).run_faults_with_additions();
+    FaultRun(seed, seed % 4 == 0 ? 7 : 5).run_faults_with_count_changes();
     ASSERT_FALSE(HasFailure()) << "seed " << seed;
   }
 }

@@ -36,6 +36,11 @@ class SecondMonitor final : private PeerLinks::Observer {
     return {context_.cluster.monitors[to_integer(peer)].address};
   }
 
+  bool is_peer_admitted(MonitorId /*peer*/, const std::string& /*address*/,
+                        const ConsensusStatus& /*status*/) const override {
+    return false;
+  }
+
   const NodeContext context_;
   IdentityConflicts conflicts_;
   PeerLinks links_;
