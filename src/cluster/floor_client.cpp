@@ -4,9 +4,9 @@
 
 namespace fencevol {
 
-FloorClient::FloorClient(EventLoop& loop, const ViewPointer& view, ShardId shard,
+FloorClient::FloorClient(EventLoop& loop, const ViewPointer& view, ShardId shard, ShardEpoch epoch,
                          Callback<> on_advance)
-    : loop_(loop), view_(view), shard_(shard), on_advance_(std::move(on_advance)) {
+    : loop_(loop), view_(view), shard_(shard), epoch_(epoch), on_advance_(std::move(on_advance)) {
   maintain_links({}, {});
 }
 
@@ -56,15 +56,19 @@ void FloorClient::maintain_links(Duration timeout, Duration handshake_timeout) {
 void FloorClient::send_request(MonitorId monitor) {
   MonitorLink& link = links_[to_integer(monitor)];
   link.unanswered_since = link.unanswered_since.value_or(loop_.get_time());
-  link.connection->send({{view_->cluster_id, monitor}, shard_, requested_position_});
+  link.connection->send({{view_->cluster_id, monitor}, shard_, requested_position_, epoch_});
 }
 
 void FloorClient::handle_reply(MonitorId monitor, const FloorReply& reply) {
   links_[to_integer(monitor)].unanswered_since.reset();
-  if (reply.position.epoch != requested_position_.epoch) {
+  const LogPosition& floor = reply.position;
+  if (floor.epoch < requested_position_.epoch || floor.epoch > epoch_ ||
+      (floor.epoch == epoch_ && floor.conflicts_with(requested_position_))) {
     return;
   }
-  answers_.set_answer(monitor, reply.position.lsn, reply.generations, reply.monitor_count);
+  // An earlier primary may have left a higher floor, which covers no record of this epoch.
+  const Lsn saved_lsn = floor < requested_position_ ? floor.lsn : requested_position_.lsn;
+  answers_.set_answer(monitor, saved_lsn, reply.generations, reply.monitor_count);
   if (const std::optional<Lsn> lsn = answers_.find_majority_value(); lsn > saved_lsn_) {
     saved_lsn_ = *lsn;
     on_advance_();

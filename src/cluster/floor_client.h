@@ -14,11 +14,12 @@ namespace fencevol {
 class FloorClient {
  public:
   // `view` is the primary's newest one at any time. Calls `on_advance` when get_saved_lsn() rises.
-  FloorClient(EventLoop& loop, const ViewPointer& view, ShardId shard, Callback<> on_advance);
+  FloorClient(EventLoop& loop, const ViewPointer& view, ShardId shard, ShardEpoch epoch,
+              Callback<> on_advance);
 
   // A majority of the monitors has this LSN, or a later one, on disk.
   Lsn get_saved_lsn() const { return saved_lsn_; }
-  // The record at `position` belongs to the shard epoch, and is durable on this target.
+  // `position` is the last record that is durable on this target.
   void request_floor(LogPosition position);
   // Repeats an unanswered request, and replaces the connections that are silent for `timeout`. A
   // handshake has `handshake_timeout` if that is longer.
@@ -37,6 +38,7 @@ class FloorClient {
   EventLoop& loop_;
   const ViewPointer& view_;
   const ShardId shard_;
+  const ShardEpoch epoch_;
   Callback<> on_advance_;
   std::array<MonitorLink, max_monitor_count> links_;
   MonitorAnswers<Lsn> answers_;

@@ -8,11 +8,13 @@
 
 namespace fencevol {
 
-// From a primary, on floor_channel. `position` is durable on its disk, and of its own shard epoch.
+// From a primary, on floor_channel. `position` is the end of its durable log. That is of an earlier
+// shard epoch than `epoch` only while StartEpoch waits for space (models/tail_floor.pml).
 struct FloorRequest {
   MonitorIdentity receiver;
   ShardId shard{};
   LogPosition position;
+  ShardEpoch epoch{};  // Of the primary.
 };
 
 struct FloorReply {

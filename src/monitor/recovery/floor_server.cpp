@@ -42,7 +42,7 @@ void FloorServer::handle_request(uint64_t session_id, const FloorRequest& reques
   const View& view = *consensus_.get_accepted_view();
   if (request.receiver != identity_ || !consensus_.is_current() ||
       to_integer(request.shard) >= view.shards.size() ||
-      request.position.epoch < view.get_shard(request.shard).epoch) {
+      request.epoch < view.get_shard(request.shard).epoch) {
     increment_counter<"membership.floor_refused">();
     sessions_.erase(session_id);
     return;
@@ -51,7 +51,8 @@ void FloorServer::handle_request(uint64_t session_id, const FloorRequest& reques
   session.shard = request.shard;
   session.requested_position = request.position;
   session.is_idle = false;
-  if (request.position <= durable_floors_.get_floor(request.shard)) {
+  if (const LogPosition floor = durable_floors_.get_floor(request.shard);
+      request.position <= floor || request.position.conflicts_with(floor)) {
     send_reply(session);
   } else {
     floors_.raise_floor(request.shard, request.position);

@@ -87,17 +87,16 @@ void Primary::advance_commit() {
   for (const auto& link : links_) {
     lsn = std::min(lsn, link->get_commit_limit());
   }
-  // I22. A commit without the floor would make a peer that lacks it look like an old copy. Only a
-  // log that is stuck for space needs one, and no host learns of it until StartEpoch is committed
-  // too.
+  // I22. A commit without the floor would make a peer that lacks it look like an old copy. A floor
+  // ends that peer's chance to take over, so the tail of an earlier epoch gets its own only if
+  // StartEpoch waits for its space.
   if (floor_client_) {
-    if (lsn >= start_lsn_) {
+    if (lsn >= start_lsn_ || (lsn > get_store_commit().lsn &&
+                              store_.get_space_stall() >= core_.timeouts.get_tick_interval())) {
       core_.proof.record_durable_lsn(lsn);  // I17: the marker covers every floor.
       floor_client_->request_floor(get_position_at(get_state(), lsn));
     }
-    const bool is_start_blocked = store_.get_durable_lsn() < start_lsn_ &&
-                                  store_.get_space_stall() >= core_.timeouts.get_tick_interval();
-    lsn = is_start_blocked ? lsn : std::min(lsn, floor_client_->get_saved_lsn());
+    lsn = std::min(lsn, floor_client_->get_saved_lsn());
   }
   if (lsn <= get_store_commit().lsn) {
     return;
@@ -208,7 +207,8 @@ void Primary::update_floor_client() {
   if (core_.get_entry().in_sync.size() > 1) {
     floor_client_.reset();
   } else if (!floor_client_) {
-    floor_client_.emplace(core_.context.loop, core_.view, core_.shard, [this] { on_durable(); });
+    floor_client_.emplace(core_.context.loop, core_.view, core_.shard, epoch_,
+                          [this] { on_durable(); });
   }
 }
 

@@ -1,5 +1,4 @@
 // Power cuts after which a target cannot tell whether its last batch was torn or damaged.
-#include "known_bugs/known_bug.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -106,10 +105,16 @@ class FullStoreFailoverRun : public Scenario {
 
   // Returns whether the shards needed an override after a power cut of the survivor at its write
   // number `write_count` since the failover.
-  bool run_power_cut(uint64_t write_count) {
+  bool run_power_cut(uint64_t write_count, bool are_monitors_reachable) {
     SetUp();
     simulator.run_for(write_count * 1ms);  // Varies the layout of the log.
     fail_over_with_uncommitted_records();
+    if (!are_monitors_reachable) {
+      // The monitors save no floor before the power cut.
+      for (const size_t index : {0, 1, 2}) {
+        network.cut_link(survivor_.machine, get_monitor(index).machine);
+      }
+    }
     const DiskStatistics& statistics = survivor_.machine.get_disk().get_statistics();
     const uint64_t end_count = statistics.write_count + write_count;
     const Duration deadline = simulator.get_time() + 500ms;
@@ -174,10 +179,6 @@ class FullStoreFailoverRun : public Scenario {
       return std::ranges::all_of(cluster.get_observer().get_view().shards,
                                  [](const ShardEntry& entry) { return entry.in_sync.size() == 1; });
     }));
-    // The monitors save no floor before the power cut.
-    for (const size_t index : {0, 1, 2}) {
-      network.cut_link(survivor_.machine, get_monitor(index).machine);
-    }
   }
 
   ClusterNode& failed_ = get_target(0);
@@ -185,14 +186,15 @@ class FullStoreFailoverRun : public Scenario {
   std::vector<CellValue> saved_values_;
 };
 
+// K401.
 TEST(FullStoreFailover, PowerCutNeedsNoOverride) {
-  bool needs_override = false;
-  for (uint64_t write_count = 10; write_count < 70 && !needs_override && !HasFailure();
-       ++write_count) {
-    SCOPED_TRACE(fmt::format("write_count {}", write_count));
-    needs_override = FullStoreFailoverRun().run_power_cut(write_count);
+  for (const bool are_monitors_reachable : {false, true}) {
+    for (uint64_t write_count = 10; write_count < 70 && !HasFailure(); ++write_count) {
+      SCOPED_TRACE(fmt::format("write_count {}, are_monitors_reachable {}", write_count,
+                               are_monitors_reachable));
+      EXPECT_FALSE(FullStoreFailoverRun().run_power_cut(write_count, are_monitors_reachable));
+    }
   }
-  expect_bug("K401", needs_override, "two intact disks wait for `force` after a torn batch");
 }
 
 }  // namespace

@@ -32,7 +32,8 @@ TEST(FloorClientTest, SavesAFloorWithinTheDocumentedRoundTrip) {
     network.get_link(cluster.get_machine(monitor.name), machine).conditions = {120ms, 120ms};
   }
   const ViewPointer view = cluster.checker.get_newest_view();
-  FloorClient client(cluster.get_process("target-0").get_main_loop(), view, metadata_shard, [] {});
+  FloorClient client(cluster.get_process("target-0").get_main_loop(), view, metadata_shard,
+                     view->get_shard(metadata_shard).epoch, [] {});
   client.request_floor({view->get_shard(ShardId{0}).epoch, 7});
   // The simulated handshake has fewer round trips than TLS, so the timeout is shorter too.
   for (size_t count = 0; count < 100 && client.get_saved_lsn() == 0; ++count) {
@@ -40,6 +41,24 @@ TEST(FloorClientTest, SavesAFloorWithinTheDocumentedRoundTrip) {
     cluster.simulator.run_for(50ms);
   }
   EXPECT_EQ(client.get_saved_lsn(), 7U);
+}
+
+// K401: the tail of an earlier epoch gets a floor, which no later record inherits.
+TEST(FloorClientTest, HigherFloorOfAnEarlierEpochCoversOnlyTheRequestedPosition) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  const ViewPointer view = cluster.checker.get_newest_view();
+  const ShardEpoch epoch = view->get_shard(metadata_shard).epoch;
+  const auto save_floor = [&](ShardEpoch primary_epoch, Lsn lsn) {
+    FloorClient client(cluster.get_process("target-0").get_main_loop(), view, metadata_shard,
+                       primary_epoch, [] {});
+    client.request_floor({epoch, lsn});
+    cluster.simulator.run_for(100ms);
+    return client.get_saved_lsn();
+  };
+  EXPECT_EQ(save_floor(epoch, 20), 20U);
+  EXPECT_EQ(save_floor(get_next(epoch), 7), 7U);
+  EXPECT_EQ(save_floor(ShardEpoch{}, 30), 0U);
 }
 
 TEST(FloorClientTest, FormerLeaseTimeoutDoesNotProlongASilentHandshake) {
@@ -54,7 +73,8 @@ TEST(FloorClientTest, FormerLeaseTimeoutDoesNotProlongASilentHandshake) {
     monitor.address = cluster.config.hosts[0].address;
   }
   ViewPointer view = std::make_shared<const View>(former_view);
-  FloorClient client(cluster.get_process("target-0").get_main_loop(), view, metadata_shard, [] {});
+  FloorClient client(cluster.get_process("target-0").get_main_loop(), view, metadata_shard,
+                     view->get_shard(metadata_shard).epoch, [] {});
   client.request_floor({view->get_shard(ShardId{0}).epoch, 7});
   view = std::make_shared<const View>(current_view);
   for (size_t count = 0; count < 40 && client.get_saved_lsn() == 0; ++count) {
