@@ -10,6 +10,7 @@
 #include "cli/node_process.h"
 #include "cli/program/command_line.h"
 #include "cli/program/huge_text.h"
+#include "cli/program/memory_holder.h"
 #include "runtime/net/tls.h"
 
 namespace fencevol {
@@ -190,7 +191,9 @@ class NodeGroup final : public CommandGroup {
     return line_.load_cluster_config().and_then([&](const ClusterConfig& cluster) {
       return find_node(cluster, role, name_).and_then([&](const NodeConfig* node) {
         map_text_with_huge_pages();
-        return run_node(cluster, {role, node}, cpu_options_);
+        return (has_store(role) ? start_memory_holder() : Status()).and_then([&] {
+          return run_node(cluster, {role, node}, cpu_options_);
+        });
       });
     });
   }
