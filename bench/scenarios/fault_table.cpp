@@ -148,6 +148,8 @@ void inject_host_death(ScenarioRun& run, const Phase& /*baseline*/) {
 
 void inject_target_kill(ScenarioRun& run, const Phase& baseline) {
   measure_target_failure(run, true);
+  run.recorder.begin_phase("degraded", true);
+  run.session.add_finding({"degraded_p99_ms", compute_saved_write_p99_ms(end_fault_phase(run))});
   run.recorder.begin_phase("resync", true);
   run.start_node(failing_target);
   wait_for_two_copies(run);
@@ -281,8 +283,24 @@ void add_monitors(ScenarioRun& run, const Phase& /*baseline*/) {
   add_stall_finding(run, end_fault_phase(run), maintenance_stall_target_ms);
 }
 
-void inject_target_loss(ScenarioRun& run, const Phase& baseline) {
+// The spare stands for another machine, so it gets the CPUs of the target that it will replace.
+void start_spare(ScenarioRun& run) {
+  const std::filesystem::path& directory = run.session.get_options().directory;
+  const Result<std::string> cpu_options = read_text_file(directory / failing_target / "cpu-options");
   run.cluster.start_cluster({"--spares=1"});
+  if (cpu_options) {
+    run.cluster.stop_node("spare-0");
+    if (const Status status = write_text_file(directory / "spare-0/cpu-options", *cpu_options); !status) {
+      throw SetupError("{}", status.error().message);
+    }
+    run.start_node("spare-0");
+  }
+}
+
+void inject_target_loss(ScenarioRun& run, const Phase& baseline) {
+  run.recorder.begin_phase("setup", false);
+  start_spare(run);
+  run.recorder.begin_phase("fault", true);
   const Duration fault_time = run.kill_node(failing_target);
   wait_for_exclusion(run, failing_target);
   run.wait_for_status("spare-0 to be in use", [](const Json& status) {
@@ -290,9 +308,13 @@ void inject_target_loss(ScenarioRun& run, const Phase& baseline) {
   });
   run.session.add_finding(
       {"replacement_after_ms", to_milliseconds(run.recorder.get_elapsed_time() - fault_time)});
+  run.session.add_finding({"verification_p99_ms", compute_saved_write_p99_ms(run.recorder.end_phase())});
   run.recorder.begin_phase("resync", true);
   wait_for_two_copies(run);
-  add_resync_findings(run, baseline, run.recorder.end_phase());
+  const Phase resync = run.recorder.end_phase();
+  add_resync_findings(run, baseline, resync);
+  const double live_bytes = get_node_status(run.cluster.fetch_status(), "targets", "spare-0").at("live_bytes");
+  run.session.add_finding({"copy_mb_per_s", live_bytes / 1e3 / to_milliseconds(resync.length)});
 }
 
 struct Fault {
@@ -314,8 +336,8 @@ constexpr auto faults = std::to_array<Fault>({
     {"target-unreadable", inject_read_errors},
     {"rolling-restart", run_rolling_restart},
     {"key-rotation", rotate_key},
-    {"monitors-added", add_monitors},
     {"spare", inject_target_loss},
+    {"monitors-added", add_monitors},
 });
 
 bool is_selected(const ScenarioOptions& options, std::string_view name) {
