@@ -286,11 +286,13 @@ void add_monitors(ScenarioRun& run, const Phase& /*baseline*/) {
 // The spare stands for another machine, so it gets the CPUs of the target that it will replace.
 void start_spare(ScenarioRun& run) {
   const std::filesystem::path& directory = run.session.get_options().directory;
-  const Result<std::string> cpu_options = read_text_file(directory / failing_target / "cpu-options");
+  const Result<std::string> cpu_options =
+      read_text_file(directory / failing_target / "cpu-options");
   run.cluster.start_cluster({"--spares=1"});
   if (cpu_options) {
     run.cluster.stop_node("spare-0");
-    if (const Status status = write_text_file(directory / "spare-0/cpu-options", *cpu_options); !status) {
+    if (const Status status = write_text_file(directory / "spare-0/cpu-options", *cpu_options);
+        !status) {
       throw SetupError("{}", status.error().message);
     }
     run.start_node("spare-0");
@@ -308,12 +310,14 @@ void inject_target_loss(ScenarioRun& run, const Phase& baseline) {
   });
   run.session.add_finding(
       {"replacement_after_ms", to_milliseconds(run.recorder.get_elapsed_time() - fault_time)});
-  run.session.add_finding({"verification_p99_ms", compute_saved_write_p99_ms(run.recorder.end_phase())});
+  run.session.add_finding(
+      {"verification_p99_ms", compute_saved_write_p99_ms(run.recorder.end_phase())});
   run.recorder.begin_phase("resync", true);
   wait_for_two_copies(run);
   const Phase resync = run.recorder.end_phase();
   add_resync_findings(run, baseline, resync);
-  const double live_bytes = get_node_status(run.cluster.fetch_status(), "targets", "spare-0").at("live_bytes");
+  const double live_bytes =
+      get_node_status(run.cluster.fetch_status(), "targets", "spare-0").at("live_bytes");
   run.session.add_finding({"copy_mb_per_s", live_bytes / 1e3 / to_milliseconds(resync.length)});
 }
 

@@ -1,6 +1,10 @@
 """A resync ends beside a closed-loop writer that is faster than the link between the targets."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import nbd
+import pytest
 
 from clients import connect_handle, map_extents, read_range
 from harness import MIB, wait_until
@@ -52,3 +56,49 @@ def test_resync_ends_before_a_writer_of_new_blocks_fills_its_disk(unstarted_clus
     cluster.run_cli("check")
     for index in range(written_count):
         assert read_range(handle, index * MIB, MIB) == make_extent(index)
+
+
+@pytest.mark.parametrize("writes_new_blocks", [False, True])
+def test_resync_and_fail_back_end_on_a_full_link(unstarted_cluster, target_links, writes_new_blocks):
+    """K58: the link carries 0.4 MB/s for each of four closed-loop writers."""
+    cluster = unstarted_cluster
+    settings = [*target_links.settings, "data_shard_count=1"]
+    cluster.start_cluster(host_count=1, store_size="1G", settings=settings)
+    disk_size, write_size = 128 * MIB, MIB // 2
+    handles = [connect_handle(cluster.hosts[0], cluster.create_disk(disk_size)) for _ in range(4)]
+    stop_second_target(cluster)
+    for handle in handles:
+        handle.pwrite(make_extent(0), 0, nbd.CMD_FLAG_FUA)
+    target_links.set_conditions(Conditions(bytes_per_second=MIB * 3 // 2))
+    joiner = cluster.targets[1]
+    joiner.start_process()
+    wait_until(lambda: cluster.get_node_status(joiner)["resync_copied_bytes"] > 0, "it copies")
+    is_finished = threading.Event()
+
+    def write_until_finished(handle):
+        """Returns the index of the last write at each offset."""
+        indexes, index = {}, 0
+        # The pause bounds what is written before the first measurement of the link.
+        while not is_finished.wait(0.1):
+            offset = index * write_size % (disk_size if writes_new_blocks else MIB)
+            handle.pwrite(make_extent(index)[:write_size], offset, nbd.CMD_FLAG_FUA)
+            indexes[offset] = index
+            index += 1
+        return indexes
+
+    def has_failed_back():
+        shard = cluster.get_status()["shards"][1]
+        return shard["primary"] == joiner.name and len(shard["in_sync"]) == 2
+
+    with ThreadPoolExecutor(len(handles)) as executor:
+        results = executor.map(write_until_finished, handles)
+        try:
+            wait_until(has_failed_back, "target-1 is the primary again", timeout=120)
+        finally:
+            is_finished.set()
+            target_links.set_conditions(Conditions())
+    for handle, indexes in zip(handles, results):
+        assert indexes
+        for offset, index in indexes.items():
+            assert read_range(handle, offset, write_size) == make_extent(index)[:write_size]
+    cluster.run_cli("check")

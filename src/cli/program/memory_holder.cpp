@@ -12,7 +12,8 @@
 #include "base/posix.h"
 
 // glibc's other name for clone(), which ThreadSanitizer does not mistake for a fork().
-extern "C" int clone_process(int (*)(void*), void* stack, int flags, void* argument, ...) asm("__clone");
+extern "C" int clone_process(int (*)(void*), void* stack, int flags, void* argument,
+                             ...) asm("__clone");
 
 namespace fencevol {
 namespace {
@@ -21,8 +22,9 @@ std::array<int, 2> pipe_ends;
 alignas(16) std::array<std::byte, 65536> holder_stack;
 
 // Shares the thread-local storage of its creator, so it makes only raw system calls.
-[[clang::disable_sanitizer_instrumentation, clang::no_sanitize("address", "thread", "undefined")]]
-int wait_for_parent_exit(void* read_end) {
+[[clang::disable_sanitizer_instrumentation,
+  clang::no_sanitize("address", "thread", "undefined")]] int
+wait_for_parent_exit(void* read_end) {
   ::syscall(SYS_prctl, PR_SET_NAME, "memory-holder");
   char byte = 0;
   if (::syscall(SYS_dup3, *static_cast<int*>(read_end), STDIN_FILENO, 0) == STDIN_FILENO &&
@@ -43,7 +45,8 @@ Status start_memory_holder() {
   sigset_t previous_signals;
   ::sigfillset(&all_signals);
   ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  const int pid = clone_process(wait_for_parent_exit, holder_stack.data() + holder_stack.size(), CLONE_VM, pipe_ends.data());
+  const int pid = clone_process(wait_for_parent_exit, holder_stack.data() + holder_stack.size(),
+                                CLONE_VM, pipe_ends.data());
   const int error_number = errno;
   ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   ::close(pipe_ends[0]);

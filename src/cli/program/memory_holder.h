@@ -7,7 +7,8 @@
 namespace fencevol {
 
 // Starts a child process that shares this one's address space, has none of its files, and exits
-// when those have been closed. That child then frees the memory. Call once, before any thread starts.
+// when those have been closed. That child then frees the memory. Call once, before any thread
+// starts.
 Status start_memory_holder();
 
 }  // namespace fencevol

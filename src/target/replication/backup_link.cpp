@@ -233,8 +233,12 @@ void BackupLink::start_copy(const ReplicaStatus& status, ResyncPlan plan) {
   send_keepalive();
 }
 
-void BackupLink::finish_copy_if_complete() {
-  if (state_ != State::copying || !resync_->is_complete() || is_rejoin_deferred()) {
+void BackupLink::update_copy() {
+  if (state_ != State::copying) {
+    return;
+  }
+  resync_->suspend_if_overflowing();
+  if (!resync_->is_complete() || !resync_->is_backlog_short() || is_rejoin_deferred()) {
     return;
   }
   connection_->send(InstallState{core_.store.get_committed_state()});
@@ -294,6 +298,9 @@ void BackupLink::ship_record(const UncommittedRecord& record) {
 void BackupLink::on_record_committed(const AppendRecord& record) {
   if (state_ == State::copying) {
     resync_->forward_record(record.header, record.data);
+    if (resync_->is_blocking_commits()) {
+      core_.schedule_update();
+    }
   } else if (std::holds_alternative<ShardQuota>(record.header.body)) {
     send_keepalive();  // The backup frees space only when it learns of the commit.
   }
@@ -358,7 +365,7 @@ void BackupLink::on_tick() {
     close_connection({ErrorCode::timeout, "no message within target_timeout"});
   } else if (resync_ && core_.timeouts.has_elapsed(health_.get_last_progress())) {
     if (state_ == State::copying) {
-      resync_->rewind_cursor();
+      resync_->suspend_for_stalled_joiner();
     } else {
       close_connection({ErrorCode::timeout, "the joiner made no progress within target_timeout"});
     }

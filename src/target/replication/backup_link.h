@@ -65,8 +65,8 @@ class BackupLink {
   void on_record_committed(const AppendRecord& record);
   void on_revision_change();
   void on_tick();
-  // Ends the copy phase if it is complete. Not called while records are being committed.
-  void finish_copy_if_complete();
+  // Suspends or ends the copy phase if that is due. Not called while records are being committed.
+  void update_copy();
 
   // Passes the peer's digest at the current committed position to `done`.
   void request_digest(Callback<Result<ReplicaDigest>> done);

@@ -38,21 +38,26 @@ class FailBackSchedule {
     attempt_count_ = 0;
   }
 
-  // Returns true, and counts an attempt, if one may start now.
-  bool try_start(TimePoint now, TimePoint stable_since) {
-    if (now - last_attempt_ >= reset_interval) {
-      attempt_count_ = 0;
-    }
-    if (now - std::max(stable_since, last_attempt_) < backoff.get_limit(attempt_count_) ||
-        !gate_.try_enter(now)) {
+  bool is_due(TimePoint now, TimePoint stable_since) const {
+    return now - std::max(stable_since, last_attempt_) >=
+           backoff.get_limit(count_recent_attempts(now));
+  }
+
+  // Returns true, and counts an attempt, if the one that is due may start now.
+  bool try_start(TimePoint now) {
+    if (!gate_.try_enter(now)) {
       return false;
     }
+    attempt_count_ = count_recent_attempts(now) + 1;
     last_attempt_ = now;
-    ++attempt_count_;
     return true;
   }
 
  private:
+  uint64_t count_recent_attempts(TimePoint now) const {
+    return now - last_attempt_ < reset_interval ? attempt_count_ : 0;
+  }
+
   FailBackGate& gate_;
   TimePoint last_attempt_;
   uint64_t attempt_count_ = 0;

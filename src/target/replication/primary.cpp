@@ -8,6 +8,8 @@ namespace fencevol {
 namespace {
 
 constexpr int slow_commit_timeout_count = 3;
+// A shorter log that commits slowly shows the latency of a disk or link, which no limit lowers.
+constexpr uint64_t min_queue_bytes = 256 * kibibyte;
 
 bool has_exclusion_or_move(const View& previous, const View& view) {
   for (size_t index = 0; index < view.shards.size(); ++index) {
@@ -69,7 +71,7 @@ Lsn Primary::append(std::vector<AppliedRequest> requests, RecordBody body, Bytes
 }
 
 Duration Primary::get_block_interval() const {
-  Duration interval{};
+  Duration interval = is_draining_log_ ? lowest_rate_block_interval : Duration{};
   for (const auto& link : links_) {
     interval = std::max(interval, link->get_block_interval());
   }
@@ -240,7 +242,7 @@ void Primary::on_tick() {
   }
   if (get_store_commit().lsn >= delay_sample_lsn_) {
     delay_sample_lsn_ = get_state().position.lsn;
-    delay_sample_time_ = core_.get_time();
+    sampled_commit_delay_ = core_.get_time() - std::exchange(delay_sample_time_, core_.get_time());
   }
   if (floor_client_) {
     floor_client_->maintain_links(core_.timeouts.get_timeout(),
@@ -271,7 +273,7 @@ void Primary::update_state() {
     start_service();
   }
   for (const auto& link : links_) {
-    link->finish_copy_if_complete();
+    link->update_copy();
   }
   if (service_) {
     continue_quota_request();
@@ -315,7 +317,14 @@ bool Primary::is_better_primary(TargetId peer) const {
           !core_.view->is_leaving(peer) && is_fully_synced(peer));
 }
 
+bool Primary::has_long_commit_queue() const {
+  return uncommitted_bytes_ > min_queue_bytes &&
+         std::max(sampled_commit_delay_, core_.get_time() - delay_sample_time_) >
+             core_.timeouts.get_timeout() / 2;
+}
+
 void Primary::start_hand_over_if_due() {
+  is_draining_log_ = false;
   const TimePoint now = core_.get_time();
   const bool is_urgent = core_.is_stopping || is_quota_limited_by_own_resync();
   if (hand_over_ || has_tried_final_hand_over_) {
@@ -331,8 +340,12 @@ void Primary::start_hand_over_if_due() {
     if (!stable_since || !link->accepts_hand_over() || lease_duration == Duration::zero()) {
       continue;
     }
-    if (is_urgent || (is_better_primary(link->get_peer()) &&
-                      fail_back_.try_start(now, std::max(*stable_since, now - lease_duration)))) {
+    const bool is_due = is_better_primary(link->get_peer()) &&
+                        fail_back_.is_due(now, std::max(*stable_since, now - lease_duration));
+    // The pause would stop reads and lock grants too, and expire before the log has committed.
+    is_draining_log_ = !is_urgent && is_due && has_long_commit_queue() &&
+                       !core_.view->is_leaving(core_.get_self());
+    if (is_urgent || (is_due && !is_draining_log_ && fail_back_.try_start(now))) {
       hand_over_ = {link.get(), link->get_peer_incarnation(), now};
       has_tried_final_hand_over_ = core_.is_stopping;
       return;

@@ -90,6 +90,7 @@ class Primary final : public PrimaryLog {
   bool is_quota_limited_by_own_resync() const;
   void append_quota(ShardQuota quota);
   void continue_quota_request();
+  bool has_long_commit_queue() const;
   void start_hand_over_if_due();
   bool is_better_primary(TargetId peer) const;
   bool may_leave_in_sync_set() const;
@@ -118,6 +119,7 @@ class Primary final : public PrimaryLog {
   // A position that was the end of the log at `delay_sample_time_`, until it is committed.
   Lsn delay_sample_lsn_ = 0;
   TimePoint delay_sample_time_ = core_.get_time();
+  Duration sampled_commit_delay_{};             // Of the previous such position.
   std::vector<TargetId> fully_synced_targets_;  // In sync for this shard and every other.
   std::optional<uint64_t> requested_quota_;     // Until the service is answered.
   Lsn quota_lsn_ = 0;                           // Of the last quota record of this shard epoch.
@@ -125,6 +127,8 @@ class Primary final : public PrimaryLog {
   std::optional<FloorClient> floor_client_;  // While this is the only in-sync target.
 
   std::optional<HandOver> hand_over_;
+  // A hand-over waits for a shorter log, and the disks are granted the lowest rate until then.
+  bool is_draining_log_ = false;
   TimePoint next_hand_over_time_;
   bool has_tried_final_hand_over_ = false;
   // As of the last acknowledgement that was due. The view shows it only a heartbeat later.

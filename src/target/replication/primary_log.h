@@ -12,6 +12,9 @@
 
 namespace fencevol {
 
+// The lowest rate must be below the share of each disk when all of them overload the log.
+inline constexpr Duration lowest_rate_block_interval = 250ms;
+
 // The replicated log of one shard during one shard epoch, as its primary sees it.
 class PrimaryLog {
  public:
@@ -23,7 +26,7 @@ class PrimaryLog {
   // has had too few for the whole shard epoch. read() then also returns newer versions.
   virtual LogPosition get_committed_position() const = 0;
   virtual bool has_min_copies() const { return true; }
-  // The rate for each disk at which a resyncing target can follow; see RateController.
+  // The rate for each disk that a resync or a hand-over needs; see RateController.
   virtual Duration get_block_interval() const { return {}; }
 
   // Orders a record, writes it locally and ships it. Never calls the service.

@@ -18,8 +18,6 @@ constexpr Duration commit_start_delay = 40ms;
 // A log writes one batch of up to 1 MiB at a time, so a shorter queue than this leaves its batches
 // small. However long those take, that is the latency of the disk, which no limit lowers.
 constexpr double min_queue_block_count = 256;
-// The lowest rate must be below the share of each disk when all of them overload the log.
-constexpr BlockInterval max_block_interval = 250ms;
 // The fixed cost of a record is small beside that of this many blocks.
 constexpr size_t max_batch_block_count = 16;
 
@@ -32,7 +30,7 @@ CachedIo::CachedIo(EventLoop& loop, PrimaryLog& log, const LockMaster& locks, Sp
       locks_(locks),
       space_(space),
       sender_(sender),
-      rate_(commit_start_delay, commit_queue_delay, max_block_interval),
+      rate_(commit_start_delay, commit_queue_delay, lowest_rate_block_interval),
       batch_timer_(loop.create_timer([this] { append_batch(); })) {}
 
 Status CachedIo::handle_read(HostId host, const ReadRequest& request) {

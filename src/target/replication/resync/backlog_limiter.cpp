@@ -4,9 +4,11 @@ namespace fencevol {
 
 bool BacklogLimiter::record_sample(uint64_t durable_bytes, uint64_t backlog) {
   const TimePoint now = core_.get_time();
+  const uint64_t limit =
+      std::clamp((durable_bytes - interval_start_bytes_) / 2, min_backlog, max_backlog);
+  backlog_limit_ = std::max(backlog_limit_, limit);
   if (now - interval_start_ >= core_.timeouts.get_timeout()) {
-    backlog_limit_ =
-        std::clamp((durable_bytes - interval_start_bytes_) / 2, min_backlog, max_backlog);
+    backlog_limit_ = limit;
     interval_start_ = now;
     interval_start_bytes_ = durable_bytes;
   }
@@ -15,7 +17,7 @@ bool BacklogLimiter::record_sample(uint64_t durable_bytes, uint64_t backlog) {
     within_limit_time_ = now;
     return false;
   }
-  return backlog > max_backlog || core_.timeouts.has_elapsed(within_limit_time_);
+  return is_overflowing(backlog) || core_.timeouts.has_elapsed(within_limit_time_);
 }
 
 void BacklogLimiter::set_lagging(bool is_lagging) {

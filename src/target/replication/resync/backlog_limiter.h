@@ -25,12 +25,23 @@ class BacklogLimiter {
   void set_lagging(bool is_lagging);
 
   bool is_waiting_for_turn() const { return is_lagging_ && !has_turn_; }
+  // The most that may be on its way to the joiner.
+  uint64_t get_max_queue_bytes() const {
+    return std::clamp(4 * backlog_limit_, min_queue_bytes, max_backlog);
+  }
+  // Whether commits may start to wait for the joiner. Those of the shard with the turn already do.
+  bool is_backlog_short(uint64_t backlog) const { return has_turn_ || backlog <= backlog_limit_; }
+  // Whether the copy must be suspended before the next tick.
+  bool is_overflowing(uint64_t backlog) const {
+    return !has_turn_ && backlog > get_max_queue_bytes();
+  }
   bool is_blocking_commits(uint64_t backlog) const {
-    return backlog > (has_turn_ ? backlog_limit_ : max_backlog);
+    return backlog > (has_turn_ ? backlog_limit_ : get_max_queue_bytes());
   }
 
  private:
   static constexpr uint64_t min_backlog = mebibyte;
+  static constexpr uint64_t min_queue_bytes = 16 * mebibyte;
   static constexpr uint64_t max_backlog = 64 * mebibyte;
 
   std::optional<ShardId> find_first_lagging_shard() const;

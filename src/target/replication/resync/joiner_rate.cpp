@@ -3,19 +3,25 @@
 #include <algorithm>
 
 #include "protocol/geometry.h"
+#include "target/replication/primary_log.h"
 
 namespace fencevol {
 namespace {
 
-// Well above the pauses of a healthy log, which must not slow any disk.
-constexpr Duration queue_delay = 10ms;
+constexpr Duration copy_queue_delay = 10ms;
+// Well above the pauses of a joiner that is starting, which must not slow any disk.
+constexpr Duration writer_start_delay = 100ms;
+constexpr Duration writer_queue_delay = 25ms;
 constexpr Duration send_time_resolution = 100us;
 // A shorter queue may be one write after an idle time, when the delivery rate means nothing.
 constexpr uint64_t min_limited_queue_bytes = 2 * mebibyte;
 
 }  // namespace
 
-JoinerRate::JoinerRate(const EventLoop& loop) : loop_(loop), controller_(loop, queue_delay) {}
+JoinerRate::JoinerRate(const EventLoop& loop)
+    : loop_(loop),
+      copy_controller_(loop, copy_queue_delay),
+      writer_controller_(writer_start_delay, writer_queue_delay, lowest_rate_block_interval) {}
 
 void JoinerRate::record_sent_bytes(uint64_t byte_count) {
   const TimePoint now = loop_.get_time();
@@ -36,7 +42,8 @@ void JoinerRate::record_durable_bytes(uint64_t byte_count) {
     return;
   }
   const TimePoint now = loop_.get_time();
-  controller_.record_delay(send->time, now, now - send->time);
+  copy_controller_.record_delay(send->time, now, now - send->time);
+  writer_controller_.record_delay(now, now - send->time);
   const auto block_count =
       static_cast<int64_t>((byte_count - send->durable_byte_count) / block_size);
   delivery_interval_ = (now - send->time) / std::max<int64_t>(block_count, 1);
@@ -49,13 +56,15 @@ BlockInterval JoinerRate::get_block_interval() const {
       sends_.empty() ? 0 : sends_.back().end_byte_count - durable_byte_count_;
   const Duration drain_time = delivery_interval_ * static_cast<int64_t>(queue_bytes / block_size);
   const int64_t excess_factor =
-      queue_bytes < min_limited_queue_bytes ? 0 : drain_time / controller_.get_target_delay();
-  return std::clamp(delivery_interval_ * excess_factor, controller_.get_block_interval(),
-                    RateController::max_block_interval);
+      queue_bytes < min_limited_queue_bytes || drain_time < 2 * writer_queue_delay
+          ? 0
+          : drain_time / writer_queue_delay;
+  return std::clamp(delivery_interval_ * excess_factor, writer_controller_.get_block_interval(),
+                    lowest_rate_block_interval);
 }
 
 uint64_t JoinerRate::get_window_bytes() const {
-  return controller_.get_window_block_count() * block_size;
+  return copy_controller_.get_window_block_count() * block_size;
 }
 
 }  // namespace fencevol

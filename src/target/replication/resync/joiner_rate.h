@@ -2,13 +2,13 @@
 // (journal/resync-under-load.md).
 //
 // No commit waits for a joiner, so the commit delay does not show that its link or its disk is
-// full. This delay does. The copy is one flow at the resulting rate, and each disk is another: the
-// busiest disks wait, and the queue to the joiner stays short.
+// full. This delay does. The copy yields to a short queue. Only a long one that lasts, and that the
+// writes therefore cause, makes the busiest disks wait.
 #pragma once
 
 #include <deque>
 
-#include "runtime/loop/rate_controller.h"
+#include "runtime/loop/backlog_controller.h"
 
 namespace fencevol {
 
@@ -31,7 +31,8 @@ class JoinerRate {
   };
 
   const EventLoop& loop_;
-  RateController controller_;
+  RateController copy_controller_;
+  BacklogController writer_controller_;
   std::deque<Send> sends_;
   uint64_t durable_byte_count_ = 0;
   BlockInterval delivery_interval_{};  // Per block, during the last message's way to the joiner.

@@ -88,6 +88,12 @@ bool ResyncSource::is_blocking_commits() const {
   return !is_suspended_ && limiter_.is_blocking_commits(get_backlog());
 }
 
+// New blocks would outrun a copy that is suspended only until its own backlog has drained.
+BlockInterval ResyncSource::get_block_interval() const {
+  return is_joiner_stalled_ || limiter_.is_waiting_for_turn() ? BlockInterval{}
+                                                              : joiner_rate_.get_block_interval();
+}
+
 uint64_t ResyncSource::get_remaining_bytes() const {
   const uint64_t live_bytes = core_.store.get_live_block_count() * block_size;
   return is_complete() ? 0 : live_bytes - std::min(live_bytes, sent_.copied_bytes);
@@ -95,6 +101,7 @@ uint64_t ResyncSource::get_remaining_bytes() const {
 
 void ResyncSource::on_progress(CopyProgress durable) {
   durable_ = durable;
+  is_joiner_stalled_ = false;
   joiner_rate_.record_durable_bytes(durable.copied_bytes + durable.forwarded_bytes);
   resume_if_due();
 }
@@ -114,6 +121,18 @@ void ResyncSource::on_tick() {
     save_cursor();
   }
   resume_if_due();
+}
+
+void ResyncSource::suspend_if_overflowing() {
+  if (!is_suspended_ && limiter_.is_overflowing(get_backlog())) {
+    limiter_.set_lagging(true);
+    rewind_cursor();
+  }
+}
+
+void ResyncSource::suspend_for_stalled_joiner() {
+  is_joiner_stalled_ = true;
+  rewind_cursor();
 }
 
 void ResyncSource::rewind_cursor() {
@@ -174,7 +193,8 @@ Lsn ResyncSource::get_base_lsn(ExtentIndex extent) const {
 
 bool ResyncSource::is_window_open(const CopyPacer::Limits& limits) const {
   return !is_suspended_ && reads_.size() < limits.pending_read_count &&
-         sent_.copied_bytes + reading_bytes_ < durable_.copied_bytes + limits.window_bytes;
+         sent_.copied_bytes + reading_bytes_ <
+             durable_.copied_bytes + std::min(limits.window_bytes, limiter_.get_max_queue_bytes());
 }
 
 void ResyncSource::continue_copy() {

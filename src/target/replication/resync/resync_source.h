@@ -54,21 +54,20 @@ class ResyncSource {
   void on_block_list(const BlockList& list);
   void on_mapped_blocks(const MappedBlocks& reply);
 
-  // For the following two, every committed record must have been passed to forward_record().
+  // For the following three, every committed record must have been passed to forward_record().
   //
   // Call until the copy ends.
   void on_tick();
-  // Sends nothing more, and lets commits pass, until the joiner has written its backlog.
-  void rewind_cursor();
+  void suspend_if_overflowing();
+  void suspend_for_stalled_joiner();
 
   // Everything that is committed has been sent.
   bool is_complete() const;
+  bool is_backlog_short() const { return limiter_.is_backlog_short(get_backlog()); }
   // Commits wait for the joiner; see BacklogLimiter.
   bool is_blocking_commits() const;
-  // The rate that each disk is granted. A suspended copy slows no disk.
-  BlockInterval get_block_interval() const {
-    return is_suspended_ ? BlockInterval{} : joiner_rate_.get_block_interval();
-  }
+  // The rate that each disk is granted.
+  BlockInterval get_block_interval() const;
   uint64_t get_sent_bytes() const { return sent_.copied_bytes + sent_.forwarded_bytes; }
   // An estimate that counts every live block as changed.
   uint64_t get_remaining_bytes() const;
@@ -89,6 +88,8 @@ class ResyncSource {
   Lsn get_committed_lsn() const { return core_.store.get_committed_state().position.lsn; }
   uint64_t get_backlog() const { return sent_.forwarded_bytes - durable_.forwarded_bytes; }
   bool has_untracked_discards() const;
+  // Sends nothing more, and lets commits pass, until the joiner has written its backlog.
+  void rewind_cursor();
   void start_pass(Pass pass);
   void continue_copy();
   bool is_window_open(const CopyPacer::Limits& limits) const;
@@ -122,6 +123,7 @@ class ResyncSource {
   TimePoint save_time_ = core_.get_time();
   uint64_t saved_bytes_ = 0;  // get_sent_bytes() at that time.
   bool is_suspended_ = false;
+  bool is_joiner_stalled_ = false;
   Pass pass_{};
   CopyPacer pacer_;
   JoinerRate joiner_rate_{core_.context.loop};
