@@ -31,6 +31,20 @@ The copy alone needs 3.4, 1.1 and 0.27 s on these links. The writer gets 22 to 4
 I expected the controller to suffice. But it sees a queue only when that has drained, and by then the writer had queued seconds of the link. The copy was
 suspended for lagging, which freed the writer again. The grant now also falls with the queue's length divided by the delivery rate.
 
+## A link below the lowest grant
+
+Four closed-loop writers shared a link of 1.5 MiB/s, with 4 MiB to copy, on real processes. I expected a resync that never ends. It ended after 8 s, and every saved write then waited for 43 s:
+the writers had queued 64 MiB before any limit applied, and commits began to wait for a joiner that had all of that still ahead.
+
+| Change | Effect, one run each |
+|---|---|
+| The queue is limited to what the joiner writes in two timeouts, and at least 16 MiB. The copy ends only behind a short backlog. The lowest grant is 16 KB/s instead of 1 MB/s | Overwrites: failed back after 13 s instead of 47 to 55. New blocks: not after 120 s |
+| A copy that is suspended only for its own backlog keeps the grant | New blocks: 17 s, with a pause of 100 ms between each writer's requests. The suspension had freed the writers |
+| A fail-back that is due grants the lowest rate until the log is short, and pauses only then | The shard moves during a write of 32 MiB. Reads and lock grants no longer stop for an attempt that cannot succeed |
+
+The last one is the third design for the fail-back, after the two of [K58](bugs/K58-resync-stalls-and-restarts.md). The writes that it delays would have waited behind that log anyway.
+A lower bound of 4 MiB for the queue suspended the copy to a joiner whose drive had a latency of 500 ms, so it was raised.
+
 ## What remains
 
-The lowest grant is 1 MB/s for each disk, and direct writes have none. A link that cannot carry even that still ends in commits at the joiner's rate (K58).
+Direct writes have no grant, and a flush that has waited for 10 s gets 1 MB/s. If those exceed the link, commits wait at the joiner's rate.

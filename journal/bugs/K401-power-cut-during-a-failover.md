@@ -18,3 +18,16 @@ The four seeds showed the wait and pass now, with changed traces. The first test
 
 **The limit stays open.** A model reproduced it in the simulator, with a full store of 12 MiB whose blocks are all overwritten while the primary's disk stalls. `FullStoreFailover.PowerCutNeedsNoOverride`
 is the expected failure, and reads the saved writes after `force`. Without the exception for a stuck log, none of its 60 power cuts needs `force`, but such a log could then never start its epoch.
+
+**The limit is closed.** The exception committed the tail without telling anybody, so after the power cut the survivor's commit mark could mean two things: a joint commit, which makes the
+shorter peer an old copy, or its own. The selection rule already had the answer: a peer that lacks only what the floor covers has lost nothing. So the blocked primary now saves a floor
+at the end of its durable tail, and commits only then. A floor request names the primary's epoch beside the position, which can be of an earlier one. No commit of a sole target lacks a floor now.
+
+| Option | Verdict |
+|---|---|
+| Reserve log space for `StartEpoch` | Not built. It queues behind the tail's records that wait for space, so those would have to be dropped too |
+| A floor for every tail | Not built. It ends the excluded peer's chance to take over (K63) when the survivor's drive stalls before its first write |
+| A floor for a tail that blocks `StartEpoch` | Chosen. It costs one round trip to the monitors, in that case only |
+
+An earlier primary can have left a higher floor of the same epoch on a minority. Its LSN would have covered the new epoch's first records, so an answer counts only up to the requested position.
+`models/tail_floor.pml` has 41,864 states, and its variant `COMMIT_WITHOUT_FLOOR` is this bug. The test now passes all 60 power cuts, with and without a link to the monitors.

@@ -39,3 +39,6 @@ expires, if the link works and the peer is in sync for every shard. The hosts re
 
 Neither was kept. The joiner needs every write, so either the writes slow down to the link's rate or the pair never becomes redundant. The longer pause stops all reads and lock grants for
 a time that grows with the backlog, only to balance the load. A fail-back cannot skip the commit as a drain does, because that excludes a healthy target.
+
+**Closed.** [resync-under-load](../resync-under-load.md#a-link-below-the-lowest-grant) has the last two fixes. One expected failure required that no write slows down on a link that is slower than the writer.
+That excludes a resync that ends, as the first attempt shows, so `test_resync_and_fail_back_end_on_a_full_link` replaces it.

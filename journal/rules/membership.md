@@ -294,6 +294,7 @@ took 27 ms, and the longest in the 10 s before the first fault 22 ms.
 | `models/check models/voters.pml` | Three monitors grow to five under leases and floors, and four variants that must fail. |
 | `models/check models/spares.pml` | One spare for two pairs, and six variants that must fail. |
 | `models/check models/floor.pml` | Old disks on any nodes, the floor, cold starts, operators' changes and the withdrawal of an arbitration, and thirteen variants that must fail. |
+| `models/check models/tail_floor.pml` | The floor of a tail that blocks `StartEpoch`, and two variants that must fail. |
 | `models/check models/final_floor.pml` | A withdrawn arbitration makes the floor final, and three variants that must fail. |
 | `models/check models/history.pml` | Logged views, moves, ids and the confirmation of an override, each alone, and seven variants that must fail. |
 | `models/check models/leases.pml` | Leases with fencing, exhaustively with Spin, and seven variants that each lack one rule and must fail. |

@@ -93,8 +93,12 @@ void Primary::advance_commit() {
   // ends that peer's chance to take over, so the tail of an earlier epoch gets its own only if
   // StartEpoch waits for its space.
   if (floor_client_) {
-    if (lsn >= start_lsn_ || (lsn > get_store_commit().lsn &&
-                              store_.get_space_stall() >= core_.timeouts.get_tick_interval())) {
+    const bool is_start_blocked = lsn < start_lsn_ && lsn > get_store_commit().lsn &&
+                                  store_.get_space_stall() >= core_.timeouts.get_tick_interval();
+    if (is_start_blocked) {
+      increment_counter<"replication.tail_floor_requested">();
+    }
+    if (lsn >= start_lsn_ || is_start_blocked) {
       core_.proof.record_durable_lsn(lsn);  // I17: the marker covers every floor.
       floor_client_->request_floor(get_position_at(get_state(), lsn));
     }

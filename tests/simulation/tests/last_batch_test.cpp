@@ -1,4 +1,5 @@
 // Power cuts after which a target cannot tell whether its last batch was torn or damaged.
+#include "base/counters.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -186,16 +187,20 @@ class FullStoreFailoverRun : public Scenario {
   std::vector<CellValue> saved_values_;
 };
 
-// K401.
-TEST(FullStoreFailover, PowerCutNeedsNoOverride) {
-  for (const bool are_monitors_reachable : {false, true}) {
-    for (uint64_t write_count = 10; write_count < 70 && !HasFailure(); ++write_count) {
-      SCOPED_TRACE(fmt::format("write_count {}, are_monitors_reachable {}", write_count,
-                               are_monitors_reachable));
-      EXPECT_FALSE(FullStoreFailoverRun().run_power_cut(write_count, are_monitors_reachable));
-    }
+// K401. The parameters are the first of ten write counts, and whether the monitors are reachable.
+using FullStoreFailover = testing::TestWithParam<std::tuple<int, bool>>;
+
+TEST_P(FullStoreFailover, PowerCutNeedsNoOverride) {
+  const auto [first_count, are_monitors_reachable] = GetParam();
+  const uint64_t floor_count = get_counters().at("replication.tail_floor_requested");
+  for (int count = first_count; count < first_count + 10 && !HasFailure(); ++count) {
+    EXPECT_FALSE(FullStoreFailoverRun().run_power_cut(count, are_monitors_reachable)) << count;
   }
+  EXPECT_GT(get_counters().at("replication.tail_floor_requested"), floor_count);
 }
+
+INSTANTIATE_TEST_SUITE_P(Failover, FullStoreFailover,
+                         testing::Combine(testing::Range(10, 70, 10), testing::Bool()));
 
 }  // namespace
 }  // namespace fencevol
