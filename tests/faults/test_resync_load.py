@@ -59,7 +59,9 @@ def test_resync_ends_before_a_writer_of_new_blocks_fills_its_disk(unstarted_clus
 
 
 @pytest.mark.parametrize("writes_new_blocks", [False, True])
-def test_resync_and_fail_back_end_on_a_full_link(unstarted_cluster, target_links, writes_new_blocks):
+def test_resync_and_fail_back_end_on_a_full_link(
+    unstarted_cluster, target_links, writes_new_blocks
+):
     """K58: the link carries 0.4 MB/s for each of four closed-loop writers."""
     cluster = unstarted_cluster
     settings = [*target_links.settings, "data_shard_count=1"]
