@@ -52,7 +52,8 @@ session shuffles each suite in a fixed way: with one test at a time for each wor
 otherwise all start together, and compete for the same resource.
 
 Half of the known-bug tests could not fail. In six runs each of 16 such tests, under load, three missed their bug:
-K23 once, K51 once, and K55's packet loss twice. Tests that depend on timing are now repeated until their bug occurs.
+K23 once, K51 once, and K55's packet loss twice. Tests that depend on timing were then repeated until their bug occurred, which
+[has ended](#known-bugs-without-repetition).
 
 ## A clean system, an ordinary user and two cores
 
@@ -129,3 +130,20 @@ These are upper bounds, because the steps now compete for the same cores.
 `RingTest.IdleRingsDoNotCountAsIowait` once aborted after 60.7 s, which is the timeout of its wait for fewer than 64 threads in iowait on the whole machine.
 Any other program can exceed that. Linux shows no such state for one thread by default, so the test now compares the count with the lower of those
 before and after its threads. It passed 20 of 20 times beside 134 threads in iowait, and fails if the flag is removed from `io_uring_enter`.
+
+## Known bugs without repetition
+
+Repetition needed 80 attempts for the rarest bug, which could add 36 minutes and still miss it. Each test now runs once. The counts are runs that showed the bug,
+with 10 to 12 clusters on four cores.
+
+| Bug | What depended on timing | Now | Before | After |
+|---|---|---|--:|--:|
+| K55, packet loss | Random losses | [A fixed schedule](bugs/K55-packet-loss.md) | 1 of 15 | 50 of 50 |
+| K55, resets | Not traced | The simulator | 19 of 20 | Seeded |
+| K51 | A ratio of two read rates | The simulator measures the parts into which a read is split, which is the cause | 6 of 12 | Seeded |
+| K23 | The pause had to precede the commit marks, 20 ms later, and the next floor | The fault shim never completes the next batch, and the monitors' drives are stalled | 12 of 12, and 19 of 20 earlier | 24 of 24 |
+| K234 | Commit marks could land in the next segment | The same failpoint, after the log has entered the first part of a segment | 12 of 12 | 24 of 24 |
+| K219 | A sleep for the second batch | A third batch in the store proves it complete | 12 of 12 | 24 of 24 |
+| K287 | A sleep for the write's start | It waits until `locks` lists the waiter | 20 of 20 | 20 of 20 |
+| K92 | Any slow start counted as the bug | `wait` must name the stale disks | 12 of 12 | 20 of 20 |
+| K33, K56, K170, K635 | Nothing was found | Unchanged | | 20 of 20 each |

@@ -41,4 +41,4 @@ cut. Two executions leave the same bytes on every disk: an ordinary power cut to
 ordinary power cuts need `force`. A commit record that is written after the batch would double the latency of every flush, and would fail at two bad blocks too: itself and one of the batch.
 
 **Tests.** `EndMarkerTest.*`, and `test_erased_last_header_loses_nothing_with_a_blank_peer` and `test_flipped_bit_in_the_last_header_loses_nothing_with_an_old_peer`.
-`test_last_batch_with_two_bad_blocks_is_not_dropped` in `tests/known_bugs` shows the remainder, in 19 of 20 runs. It writes random bytes, because zeros there are recognized since K450.
+`test_last_batch_with_two_bad_blocks_is_not_dropped` in `tests/known_bugs` shows the remainder. It writes random bytes, because zeros there are recognized since K450.

@@ -28,7 +28,7 @@ and the writes behind it, to half its size. The parts take the reserved numbers,
 at 64 KiB/s and a reset of all hosts every 0.7 s, the waiter was served after about 13 s; at 7a814bc it was not within 60 s. The cost is smaller records after two reconnects without a commit.
 
 That does not carry over to the other messages. A metadata write and a direct operation are atomic, and a read can be carried by a lock request. They need sessions that resume within a message, which was not built.
-`test_resets_of_all_hosts_do_not_block_a_waiter` is the expected failure, with a read.
+`RepeatedResets.OfAllHostsDoNotBlockAWaiterBehindARead` is the expected failure, with a read.
 
 The tests of the primary's stall detection had used a data write that never arrived. They now use a metadata write or a read, with the same sizes, rates and limits.
 The proxy delivered up to 256 KiB at once after its whole delay, so that no part could arrive; the two cluster tests now use chunks of 4 KiB.

@@ -15,6 +15,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 #include <chrono>
 #include <cstdarg>
 #include <cstdlib>
@@ -47,6 +48,9 @@ struct HeldRequest {
 const ShimFaults* faults = nullptr;
 UndoFile* undo_file = nullptr;
 std::atomic<Clock::time_point> disk_idle_time;  // When the bandwidth is no longer in use.
+// The bytes that `last_batch_tag` protects.
+std::atomic<uint64_t> last_batch_start;
+std::atomic<uint64_t> last_batch_end;
 // A thread has one ring.
 thread_local std::deque<HeldRequest> held_requests;
 
@@ -138,6 +142,26 @@ bool should_fail(const io_uring_sqe& entry) {
          static_cast<uint64_t>(faults->unreadable_offset) - entry.off < entry.len;
 }
 
+// Also records the range of a write that contains `last_batch_tag`.
+bool overwrites_last_batch(const io_uring_sqe& entry) {
+  const int64_t tag = faults->last_batch_tag;
+  if (tag == 0 || entry.opcode != IORING_OP_WRITE) {
+    return false;
+  }
+  if (last_batch_end != 0) {
+    return entry.off < last_batch_end && entry.off + entry.len > last_batch_start;
+  }
+  const auto* data = std::bit_cast<const std::byte*>(entry.addr);
+  for (size_t offset = 0; offset < entry.len; offset += UndoFile::block_size) {
+    if (std::memcmp(data + offset, &tag, sizeof(tag)) == 0) {
+      last_batch_start = entry.off + offset;
+      last_batch_end = entry.off + entry.len;
+      break;
+    }
+  }
+  return false;
+}
+
 // Returns when the transfer of `size` bytes ends.
 Clock::time_point reserve_bandwidth(uint32_t size, Clock::time_point now) {
   const int64_t rate = faults->disk_bytes_per_second;
@@ -164,6 +188,8 @@ void inject_faults(io_uring* ring) {
     }
     if (should_fail(entry)) {
       entry.fd = -1;
+    } else if (overwrites_last_batch(entry)) {
+      replace_with_nop(entry, 0);
     } else if (delay.count() != 0 || faults->disk_bytes_per_second != 0) {
       held_requests.push_back({reserve_bandwidth(entry.len, now), entry});
       replace_with_nop(entry, 0);

@@ -37,13 +37,14 @@ class FaultShim:
         wall_clock_offset_seconds: int = 0,
         unreadable_offset: int = -1,
         disk_bytes_per_second: int = 0,
+        last_batch_tag: bytes = b"",
     ) -> None:
         """Replaces the node's faults. `fails_writes` also fails syncs."""
         values = (disk_delay_ms, fails_writes, fails_reads, wall_clock_offset_seconds)
         modes = (self.drops_syncs, self.uses_page_cache)
         limits = (unreadable_offset, disk_bytes_per_second)
         with (self._directory / node_name).open("r+b") as file:
-            file.write(struct.pack("=8q", *values, *modes, *limits))
+            file.write(struct.pack("=8q8s", *values, *modes, *limits, last_batch_tag))
 
     def reset_undo_file(self, node_name: str) -> None:
         """Treats the whole disk of a node that is not running as durable."""

@@ -15,4 +15,7 @@ struct ShimFaults {
   std::atomic<int64_t> uses_page_cache;
   std::atomic<int64_t> unreadable_offset;  // Reads that include this byte fail. Negative for none.
   std::atomic<int64_t> disk_bytes_per_second;  // For reads and writes together. Zero for no limit.
+  // After the write of a block that starts with these bytes, the writes that overlap the rest of
+  // that write never complete. Its batch thus stays the last one of its log. Zero for none.
+  std::atomic<int64_t> last_batch_tag;
 };

@@ -6,6 +6,8 @@ from typing import Any
 import nbd
 import pytest
 
+from harness import Cluster, wait_until
+
 BLOCK_SIZE = 4096
 
 
@@ -13,18 +15,26 @@ class KnownBugError(Exception):
     """The only failure that a test of this directory may have."""
 
 
-def expect_bug(bug_id: str, is_deterministic: bool) -> Any:
-    """Returns the mark of a test, which fails once the bug is fixed.
-
-    Unless `is_deterministic`, conftest.py repeats the test until the bug occurs.
-    """
-    options: dict[str, Any] = {"strict": True, "is_repeated": not is_deterministic}
-    return pytest.mark.xfail(reason=bug_id, raises=KnownBugError, **options)
+def expect_bug(bug_id: str) -> Any:
+    """Returns the mark of a test that shows its bug in every run, and fails once it is fixed."""
+    return pytest.mark.xfail(reason=bug_id, raises=KnownBugError, strict=True)
 
 
 def report_bug_if(has_occurred: object, description: str) -> None:
     if has_occurred:
         raise KnownBugError(description)
+
+
+def is_start_blocked(cluster: Cluster, reason: str, timeout: str) -> bool:
+    """Repeats `wait` until it succeeds or fails with `reason`, so a slow start decides nothing."""
+
+    def poll_outcome() -> str | None:
+        result = cluster.try_cli("wait", "--timeout", timeout)
+        if result.returncode == 0:
+            return "healthy"
+        return "blocked" if reason in result.stderr else None
+
+    return wait_until(poll_outcome, f"`wait` succeeds or says '{reason}'") == "blocked"
 
 
 def start_saved_write(handle: Any, offset: int = 0, length: int = BLOCK_SIZE) -> int:

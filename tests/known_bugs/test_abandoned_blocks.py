@@ -6,7 +6,7 @@ from store_damage import abandon_resync_blocks, corrupt_blocks
 from store_files import stop_second_target
 
 
-@expect_bug("K635", is_deterministic=False)
+@expect_bug("K635")
 def test_replicas_are_equal_after_a_block_is_abandoned(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["target.cache_size=0"])

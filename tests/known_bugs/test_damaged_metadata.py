@@ -17,7 +17,7 @@ def check_data_is_readable(host, disk, command):
         report_bug_if(not client.run_request(command), f"`{command}` of intact data failed")
 
 
-@expect_bug("K33", is_deterministic=False)
+@expect_bug("K33")
 def test_forced_copy_of_a_running_target_serves_a_torn_block(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1)

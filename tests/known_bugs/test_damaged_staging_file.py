@@ -5,7 +5,7 @@ from known_bug import expect_bug, report_bug_if
 from store_files import create_sparse_file, get_store_path, stop_second_target
 
 
-@expect_bug("K660", is_deterministic=True)
+@expect_bug("K660")
 def test_damaged_staging_file_does_not_block_a_resync(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1)

@@ -1,23 +1,31 @@
 """K219: after a power cut, a damaged record that the peer lacks may have been acknowledged."""
 
-import time
+import os
+
+import nbd
 
 from clients import connect_handle, run_qemu_io
 from harness import wait_until
-from known_bug import BLOCK_SIZE, expect_bug, report_bug_if, start_saved_write
+from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
 from store_files import get_store_path
 from test_damaged_log_end import flip_bit
 from test_old_disks import start_nodes
 
-NEW_BLOCK = b"\x01" * BLOCK_SIZE  # What start_saved_write() writes.
+
+def start_stored_write(handle, store_path):
+    """Returns the offset of the new block in the store, once its batch is being written."""
+    block = os.urandom(BLOCK_SIZE)
+    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(block)), 0, flags=nbd.CMD_FLAG_FUA)
+    wait_until(lambda: block in store_path.read_bytes(), "the block is stored")
+    return store_path.read_bytes().index(block)
 
 
-@expect_bug("K219", is_deterministic=False)
+@expect_bug("K219")
 def test_damaged_unacknowledged_record_needs_no_override(unstarted_cluster):
     cluster = unstarted_cluster
     # The paused backup must not be excluded before the power cut.
-    cluster.start_cluster(settings=["data_shard_count=1", "target_timeout=20s"])
-    disks = [cluster.create_disk(is_shared=True) for _ in range(2)]
+    cluster.start_cluster(host_count=3, settings=["data_shard_count=1", "target_timeout=1h"])
+    disks = [cluster.create_disk(is_shared=True) for _ in cluster.hosts]
     handles = [connect_handle(host, disk) for host, disk in zip(cluster.hosts, disks)]
     for handle in handles:
         handle.pwrite(b"\x02" * BLOCK_SIZE, 0)
@@ -26,14 +34,10 @@ def test_damaged_unacknowledged_record_needs_no_override(unstarted_cluster):
     primary, backup = sorted(cluster.targets, key=lambda target: target.name != name)
     path = get_store_path(primary)
     backup.pause_process()
-    # Two batches, because the parity restores a block of the last one.
-    start_saved_write(handles[0])
-    wait_until(lambda: NEW_BLOCK in path.read_bytes(), "the first batch is stored")
-    offset = path.read_bytes().index(NEW_BLOCK)
-    start_saved_write(handles[1])
-    time.sleep(0.5)
+    # The parity restores a block of the last batch. The third proves that the second is complete.
+    offsets = [start_stored_write(handle, path) for handle in handles]
     cluster.cut_power(cluster.nodes)
-    flip_bit(path, offset + BLOCK_SIZE // 2)
+    flip_bit(path, offsets[0] + BLOCK_SIZE // 2)
     start_nodes(cluster.monitors + cluster.targets)
 
     def is_serving():

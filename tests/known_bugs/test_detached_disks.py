@@ -5,7 +5,7 @@ from test_client_state import attach_disk, write_and_detach_after_a_restart, wri
 from test_second_starts import Vm
 
 
-@expect_bug("K425", is_deterministic=True)
+@expect_bug("K425")
 def test_disk_returns_to_a_vm_without_a_release(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster()

@@ -4,7 +4,7 @@ from clients import QemuClient
 from known_bug import expect_bug, report_bug_if
 
 
-@expect_bug("K420", is_deterministic=True)
+@expect_bug("K420")
 def test_idle_client_without_a_reconnect_delay_survives_a_restart(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1)

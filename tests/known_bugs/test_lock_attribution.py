@@ -1,15 +1,15 @@
 """A host cannot tell which requests of other connections a lock protects."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from clients import COMMAND_WRITE, RawClient
+from harness import wait_until
 from known_bug import expect_bug, report_bug_if
 from library import Disk
 from test_lost_locks import run_orphan_across_restart
 
 
-@expect_bug("K287", is_deterministic=False)
+@expect_bug("K287")
 def test_unlock_does_not_wait_for_an_unrelated_client(unstarted_cluster):
     """The unrelated client's write waits for a paused host that has read its block."""
     cluster = unstarted_cluster
@@ -24,7 +24,7 @@ def test_unlock_does_not_wait_for_an_unrelated_client(unstarted_cluster):
             other_host.pause_process()
             try:
                 writer.send_request(COMMAND_WRITE, 0, 4, b"data")
-                time.sleep(0.5)  # The write starts.
+                wait_until(lambda: cluster.get_locks()["waiters"], "the write waits")
                 writer.socket.close()
                 release = executor.submit(holder.release_lock, lock)
                 is_blocked = bool(wait([release], timeout=3).not_done)
@@ -33,7 +33,7 @@ def test_unlock_does_not_wait_for_an_unrelated_client(unstarted_cluster):
     report_bug_if(is_blocked, "the unlock waited for the write to another disk")
 
 
-@expect_bug("K311", is_deterministic=True)
+@expect_bug("K311")
 def test_orphan_of_a_former_holder_does_not_write_after_the_next_grant(unstarted_cluster):
     unstarted_cluster.start_cluster()
     is_replaced = run_orphan_across_restart(

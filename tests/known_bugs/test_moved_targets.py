@@ -2,11 +2,11 @@
 
 import shutil
 
-from known_bug import expect_bug, report_bug_if
+from known_bug import expect_bug, is_start_blocked, report_bug_if
 from test_old_disks import NEW_PATTERN, OLD_PATTERN, save_pattern, start_nodes
 
 
-@expect_bug("K92", is_deterministic=False)
+@expect_bug("K92")
 def test_monitor_with_a_disk_of_a_trial_run_catches_up_in_a_cold_start(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster()
@@ -24,5 +24,5 @@ def test_monitor_with_a_disk_of_a_trial_run_catches_up_in_a_cold_start(unstarted
         shutil.rmtree(node.directory / "data")
         (node.directory / "current-data").rename(node.directory / "data")
     start_nodes(cluster.nodes)
-    result = cluster.try_cli("wait", "--timeout", "10s")
-    report_bug_if(result.returncode != 0, result.stderr)
+    is_blocked = is_start_blocked(cluster, "its disk is stale", timeout="10s")
+    report_bug_if(is_blocked, "the shards wait for `force`")

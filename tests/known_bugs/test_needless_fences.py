@@ -1,4 +1,4 @@
-"""K55: faults of the network fence a healthy host, or block the waiters for its locks."""
+"""K55: packet loss fences a healthy host."""
 
 import collections
 import contextlib
@@ -7,15 +7,12 @@ import subprocess
 import time
 
 import nbd
-import pytest
 
 from clients import connect_handle
-from harness import KIB, MIB
-from known_bug import expect_bug, report_bug_if, start_saved_write, wait_for_reply
+from harness import MIB
+from known_bug import expect_bug, report_bug_if
 from packet_filter import create_packet_filter, make_link_settings
-from test_repeated_resets import SLOW_LINK, TARGET_NAMES, create_networks, reset_until_answered
-
-IDLE_FENCE_TIMEOUT = 4
+from test_repeated_resets import TARGET_NAMES
 
 
 def check_no_fence(cluster):
@@ -49,7 +46,7 @@ def make_burst_loss(lost_count, period):
     return is_dropped
 
 
-@expect_bug("K55", is_deterministic=True)
+@expect_bug("K55")
 def test_packet_loss_fences_nobody(unstarted_cluster):
     """host-0 keeps its lease, and loses 60% of the data segments that it sends to the targets."""
     cluster = unstarted_cluster
@@ -65,28 +62,3 @@ def test_packet_loss_fences_nobody(unstarted_cluster):
             while time.monotonic() < deadline:
                 time.sleep(0.5)
                 check_no_fence(cluster)
-
-
-@pytest.fixture
-def networks(unstarted_cluster):
-    yield from create_networks(unstarted_cluster, [f"idle_fence_timeout={IDLE_FENCE_TIMEOUT}s"])
-
-
-@expect_bug("K55", is_deterministic=False)
-def test_resets_of_all_hosts_do_not_block_a_waiter(unstarted_cluster, networks):
-    """host-1 writes a block of host-0's read, whose reply takes longer than a connection lasts."""
-    cluster = unstarted_cluster
-    disk = cluster.create_disk(is_shared=True)
-    holder, waiter = (connect_handle(host, disk) for host in cluster.hosts[:2])
-    waiter.pwrite(b"\x01" * 512 * KIB, 0, nbd.CMD_FLAG_FUA)
-    holder.pread(4 * KIB, 0)
-    networks[0].set_conditions(SLOW_LINK)
-    wait_for_reply(holder, holder.aio_pread(nbd.Buffer(512 * KIB), 0), timeout=1)
-    cookie = start_saved_write(waiter, 4 * KIB)
-    try:
-        is_answered = reset_until_answered(networks, waiter, cookie, 3 * IDLE_FENCE_TIMEOUT)
-    except nbd.Error:
-        check_no_fence(cluster)
-        raise
-    report_bug_if(not is_answered, "the write waits as long as the resets last")
-    check_no_fence(cluster)

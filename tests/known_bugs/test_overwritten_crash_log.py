@@ -7,7 +7,7 @@ from clients import connect_handle, open_disk
 from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
 
 
-@expect_bug("K680", is_deterministic=True)
+@expect_bug("K680")
 def test_attachment_is_stale_after_an_older_crash_log_is_restored(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["host.dirty_timeout=1h"])

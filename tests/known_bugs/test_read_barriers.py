@@ -9,7 +9,7 @@ from store_files import stop_second_target
 TRACKED_READ_COUNT = 16
 
 
-@expect_bug("K602", is_deterministic=True)
+@expect_bug("K602")
 def test_client_that_has_not_written_reads_below_min_copies(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1, settings=["min_copies=2"])

@@ -5,7 +5,7 @@ from known_bug import expect_bug, report_bug_if
 from test_second_starts import INCOMING, Vm
 
 
-@expect_bug("K419", is_deterministic=True)
+@expect_bug("K419")
 def test_stale_reader_cannot_migrate(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster()

@@ -10,7 +10,7 @@ from network import Network
 MONITOR_NAMES = ["monitor-0", "monitor-1", "monitor-2"]
 
 
-@expect_bug("K431", is_deterministic=True)
+@expect_bug("K431")
 def test_clean_stop_of_an_isolated_joiner_causes_no_fence(unstarted_cluster):
     cluster = unstarted_cluster
     with contextlib.ExitStack() as stack:

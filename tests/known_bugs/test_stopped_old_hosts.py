@@ -9,7 +9,7 @@ from store_damage import corrupt_blocks, match_header
 from test_upgrade import install_fixture
 
 
-@expect_bug("K225", is_deterministic=True)
+@expect_bug("K225")
 @pytest.mark.usefixtures("fixed_addresses")
 def test_host_that_stays_stopped_after_the_upgrade_reserves_no_rebuilt_disk(unstarted_cluster):
     cluster = unstarted_cluster

@@ -2,23 +2,14 @@
 
 import os
 
-import nbd
-import pytest
-
 from clients import connect_handle
-from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
-from scenario import create_scenario
+from known_bug import BLOCK_SIZE, expect_bug, is_start_blocked, report_bug_if
+from last_batch import advance_into_segments, write_last_batch
 from store_files import get_store_path, stop_second_target, write_bytes_at
 from test_damaged_log_end import SEGMENT_SIZE
 
 
-@pytest.fixture
-def scenario(unstarted_cluster):
-    with create_scenario(unstarted_cluster, 1) as created_scenario:
-        yield created_scenario
-
-
-@expect_bug("K234", is_deterministic=False)
+@expect_bug("K234")
 def test_bad_sector_of_a_torn_batch_does_not_block_a_cold_start(scenario):
     scenario.start_cluster()
     cluster, target = scenario.cluster, scenario.targets[0]
@@ -27,13 +18,14 @@ def test_bad_sector_of_a_torn_batch_does_not_block_a_cold_start(scenario):
     data, path = os.urandom(4 * BLOCK_SIZE), get_store_path(target)
     handle.pwrite(bytes(len(data)), 0)
     handle.flush()
+    advance_into_segments(handle, [target])
     state_paths = [node.directory / "data" / "monitor.state" for node in cluster.monitors]
     for monitor in cluster.monitors:
         monitor.pause_process()
     states = [state_path.read_bytes() for state_path in state_paths]
     for monitor in cluster.monitors:
         monitor.resume_process()
-    handle.pwrite(data, 0, nbd.CMD_FLAG_FUA)
+    write_last_batch(scenario, handle, data)
     scenario.kill_nodes(*scenario.hosts)
     scenario.cut_power(*scenario.monitors, target)
     # The disks become those of a power cut during that write, so no floor covers it.
@@ -43,5 +35,4 @@ def test_bad_sector_of_a_torn_batch_does_not_block_a_cold_start(scenario):
     write_bytes_at(path, offset, bytes(SEGMENT_SIZE - offset % SEGMENT_SIZE))
     scenario.shim.set_faults(target.name, unreadable_offset=offset)
     scenario.start_nodes(*scenario.monitors, *scenario.targets)
-    result = cluster.try_cli("wait", "--timeout", "8s")
-    report_bug_if(result.returncode != 0 and "no usable store" in result.stderr, "it stays closed")
+    report_bug_if(is_start_blocked(cluster, "no usable store", timeout="8s"), "it stays closed")

@@ -11,7 +11,7 @@ def get_allocated_size(cluster, disk):
     return json.loads(cluster.run_cli("disk", "info", disk, "--json"))["allocated_size"]
 
 
-@expect_bug("K70", is_deterministic=True)
+@expect_bug("K70")
 def test_trims_on_two_hosts_free_an_extent(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster()
@@ -22,7 +22,7 @@ def test_trims_on_two_hosts_free_an_extent(unstarted_cluster):
     report_bug_if(size != 0, f"allocated_size={size} after the whole disk was trimmed")
 
 
-@expect_bug("K70", is_deterministic=True)
+@expect_bug("K70")
 def test_trims_before_and_after_the_first_write_free_an_extent(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1)
@@ -32,7 +32,7 @@ def test_trims_before_and_after_the_first_write_free_an_extent(unstarted_cluster
     report_bug_if(size != 0, f"allocated_size={size} after the whole disk was trimmed")
 
 
-@expect_bug("K56", is_deterministic=False)
+@expect_bug("K56")
 def test_trim_does_not_get_a_paused_reader_of_another_extent_fenced(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["idle_fence_timeout=10min"])

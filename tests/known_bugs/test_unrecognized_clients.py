@@ -8,7 +8,7 @@ from clients import connect_handle
 from known_bug import expect_bug, report_bug_if
 
 
-@expect_bug("K30", is_deterministic=True)
+@expect_bug("K30")
 def test_flush_on_another_host_fails_after_a_loss(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["host.dirty_timeout=1h"])

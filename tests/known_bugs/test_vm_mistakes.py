@@ -4,7 +4,7 @@ from known_bug import expect_bug, report_bug_if
 from test_second_starts import INCOMING, Vm
 
 
-@expect_bug("K31", is_deterministic=True)
+@expect_bug("K31")
 def test_destination_cannot_write_after_its_resumed_source_has_exited(unstarted_cluster):
     """The hosts receive the same requests as if the source had written before the migration."""
     cluster = unstarted_cluster

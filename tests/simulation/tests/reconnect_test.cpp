@@ -1,3 +1,4 @@
+#include "known_bugs/known_bug.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -112,6 +113,20 @@ TEST_F(RepeatedResets, OfAllHostsFenceNobody) {
   EXPECT_EQ(count_fences(), 0);
   EXPECT_EQ(read_block(waiter, 1), value);
   limit_download(0, 0);
+}
+
+TEST_F(RepeatedResets, OfAllHostsDoNotBlockAWaiterBehindARead) {
+  Client& holder = open_client(0);
+  Client& waiter = open_client(1);
+  start_slow_read(holder, waiter);
+  const PendingRequest write =
+      send_request(waiter, OperationKind::write, CellRange::make_blocks(0));
+  reset_until_answered({0, 1, 2}, write, 12s);
+  const bool is_answered = write->has_value();
+  limit_download(0, 0);
+  EXPECT_EQ(wait_for_answer(write), Outcome::success);
+  EXPECT_EQ(count_fences(), 0);
+  expect_bug("K55", !is_answered, "the write waits as long as the resets last");
 }
 
 TEST_F(RepeatedResets, OfAllHostsDoNotBlockAWriteBack) {

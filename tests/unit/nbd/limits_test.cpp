@@ -1,3 +1,4 @@
+#include "known_bugs/known_bug.h"
 #include "protocol/application_wire.h"
 #include "unit/nbd/server_fixture.h"
 
@@ -16,6 +17,31 @@ class LimitsTest : public ServerFixture {
         },
         1s);
     return peak;
+  }
+
+  // Starts a process that requests large reads on many connections, and takes no reply.
+  void stall_process() {
+    SimulatedProcess& process = start_client_process();
+    for (int index = 0; index < 32; ++index) {
+      TestClient& client = connect_client(process);
+      ASSERT_EQ(client.open_export("disk").type, reply_ack);
+      client.get_stream().pause_input();
+      client.send_read(0, 16 * mebibyte);
+    }
+    simulator.run_for(1s);
+  }
+
+  // Reads `length` bytes as another process. Returns how many the server reads at a time.
+  size_t measure_read_part_size(uint32_t length) {
+    TestClient& reader = open_client();
+    const size_t initial_usage = get_server().get_memory_usage();
+    get_manager().hold_operations();
+    const uint64_t cookie = reader.send_read(0, length);
+    simulator.run_for(1s);
+    const size_t usage = get_server().get_memory_usage();
+    get_manager().release_operations();
+    EXPECT_EQ(reader.receive_reply(cookie).data.size(), length);
+    return usage - std::min(usage, initial_usage);
   }
 };
 
@@ -185,40 +211,25 @@ TEST_F(LimitsTest, StalledClientsDoNotBlockAShutdown) {
 }
 
 TEST_F(LimitsTest, UnreadRepliesOfOneProcessDoNotSplitTheReadsOfAnother) {
-  const auto stall_process = [this] {
-    SimulatedProcess& process = start_client_process();
-    for (int index = 0; index < 32; ++index) {
-      TestClient& client = connect_client(process);
-      ASSERT_EQ(client.open_export("disk").type, reply_ack);
-      client.get_stream().pause_input();
-      client.send_read(0, 16 * mebibyte);
-    }
-    simulator.run_for(1s);
-  };
   stall_process();
   ASSERT_GT(get_server().get_memory_usage(), limits.host_memory - mebibyte);
-  TestClient& client = open_client();
-  const size_t initial_usage = get_server().get_memory_usage();
-  get_manager().hold_operations();
-  const uint64_t first_cookie = client.send_read(0, mebibyte);
-  simulator.run_for(1s);
-  EXPECT_GE(get_server().get_memory_usage(), initial_usage + mebibyte);
-  get_manager().release_operations();
-  EXPECT_EQ(client.receive_reply(first_cookie).data.size(), mebibyte);
+  EXPECT_GE(measure_read_part_size(mebibyte), mebibyte);
   for (int index = 0; index < 2; ++index) {
     stall_process();
-    TestClient& reader = open_client();
-    const size_t usage = get_server().get_memory_usage();
-    get_manager().hold_operations();
-    const uint64_t cookie = reader.send_read(0, mebibyte / 2);
-    simulator.run_for(1s);
-    EXPECT_GE(get_server().get_memory_usage(), usage + mebibyte / 2) << index;
-    get_manager().release_operations();
-    EXPECT_EQ(reader.receive_reply(cookie).data.size(), mebibyte / 2);
+    EXPECT_GE(measure_read_part_size(mebibyte / 2), mebibyte / 2) << index;
   }
   stall_process();
   EXPECT_LE(get_server().get_memory_usage(),
             limits.host_memory + limits.isolation_memory + limits.reserve_memory + mebibyte);
+}
+
+TEST_F(LimitsTest, UnreadRepliesOfTenProcessesDoNotSplitTheReadsOfAnother) {
+  for (int index = 0; index < 10; ++index) {
+    stall_process();
+  }
+  constexpr uint32_t length = 64 * kibibyte;
+  const size_t part_size = measure_read_part_size(length);
+  expect_bug("K51", part_size < length, fmt::format("a read has parts of {} bytes", part_size));
 }
 
 }  // namespace
