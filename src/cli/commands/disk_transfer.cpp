@@ -12,6 +12,9 @@
 namespace fencevol {
 namespace {
 
+// A piece stays in the processor's cache between its copies, and delays the host's other clients
+// less than one of max_transfer_length.
+constexpr uint64_t max_piece_size = max_transfer_length / 4;
 // An import flushes this often, so that it leaves the host's dirty limit to other clients.
 constexpr uint64_t flush_interval_bytes = 16 * mebibyte;
 constexpr Duration poll_interval = 200ms;
@@ -104,7 +107,7 @@ std::vector<std::pair<ImageRange, bool>> DiskTransfer::split_runs(
     uint64_t offset = std::exchange(position_, position_ + run.length);
     while (offset < position_ && (run.is_allocated || includes_holes)) {
       const uint64_t length =
-          std::min(max_transfer_length - offset % max_transfer_length, position_ - offset);
+          std::min(max_piece_size - offset % max_piece_size, position_ - offset);
       pieces.emplace_back(ImageRange{offset, length}, run.is_lost);
       offset += length;
     }
