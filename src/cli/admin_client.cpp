@@ -74,7 +74,7 @@ Task<std::vector<Result<HostStatistics>>> fetch_host_statistics(AdminContext con
   });
 }
 
-Task<Result<const NodeConfig*>> find_ready_host(AdminContext context) {
+Task<Result<const NodeConfig*>> find_ready_host(AdminContext context, size_t first_index) {
   const std::vector<NodeConfig>& hosts = context.cluster.hosts;
   Result<ReadyHost> best =
       make_error(ErrorCode::invalid_argument, "the configuration lists no hosts");
@@ -89,7 +89,8 @@ Task<Result<const NodeConfig*>> find_ready_host(AdminContext context) {
   const TimePoint now = context.loop.get_time();
   for (size_t index = 0; index < hosts.size(); ++index) {
     const TimePoint start_time = now + static_cast<int64_t>(index) * probe_start_interval;
-    probes.spawn(wait_for_host(context.loop, hosts[index], start_time, now + ready_host_timeout),
+    const NodeConfig& host = hosts[(first_index + index) % hosts.size()];
+    probes.spawn(wait_for_host(context.loop, host, start_time, now + ready_host_timeout),
                  [&](Result<ReadyHost> result) {
                    is_search_over |= result && result->reaches_all_shards;
                    if (result) {

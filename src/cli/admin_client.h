@@ -75,7 +75,7 @@ Task<Result<std::vector<Event>>> fetch_node_events(EventLoop& loop, NodeRole rol
 Task<std::vector<Result<HostStatistics>>> fetch_host_statistics(AdminContext context);
 
 // Returns the first host that reports that it is ready, and prefers one that reaches every shard.
-// Waits a few seconds for one.
-Task<Result<const NodeConfig*>> find_ready_host(AdminContext context);
+// Waits a few seconds for one. The search starts at `first_index`, modulo the number of hosts.
+Task<Result<const NodeConfig*>> find_ready_host(AdminContext context, size_t first_index = 0);
 
 }  // namespace fencevol

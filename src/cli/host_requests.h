@@ -15,9 +15,9 @@ inline bool is_interruption(const Error& error) {
 
 template <class Request>
 Task<Result<typename Request::Response>> query_host(AdminContext context, Request request,
-                                                    Duration timeout) {
+                                                    Duration timeout, size_t first_host_index = 0) {
   for (int attempt = 1;; ++attempt) {
-    const Result<const NodeConfig*> host = co_await find_ready_host(context);
+    const Result<const NodeConfig*> host = co_await find_ready_host(context, first_host_index);
     if (!host) {
       co_return forward_error(host);
     }

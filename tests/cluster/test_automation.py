@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from clients import open_disk
-from harness import FENCEVOL, KIB, MIB, run_command
+from harness import FENCEVOL, GIB, KIB, MIB, run_command
 
 
 @pytest.fixture(params=[1, 2], ids=["one_pair", "two_pairs"])
@@ -132,3 +132,14 @@ def test_usage_counts_each_stored_block_once(cluster):
     assert (disks["vm"]["open_hosts"], disks["empty"]["open_hosts"]) == ([host.name], [])
     assert all(disk.items() <= disks[name].items() for name, disk in list_disks(cluster).items())
     assert "single-writer" in cluster.run_cli("disk", "list", "--usage")
+
+
+def test_usage_counts_flushed_blocks_anywhere_in_a_large_open_disk(cluster):
+    """Each offset is in another range of 255 GiB, or at the edge of one."""
+    cluster.run_cli("disk", "create", "vm", "--size", "2T")
+    offsets = [0, 255 * GIB - 4 * KIB, 255 * GIB, 1000 * GIB, 2048 * GIB - 4 * KIB]
+    with open_disk(cluster.hosts[-1], "vm") as handle:
+        for block_count, offset in enumerate(offsets, 1):
+            handle.pwrite(b"x" * 4 * KIB, offset)
+            handle.flush()
+            assert list_disks(cluster, "--usage")["vm"]["stored_bytes"] == block_count * 4 * KIB

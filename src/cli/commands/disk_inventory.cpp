@@ -29,7 +29,9 @@ Task<Result<UsageList>> fetch_pair_usage(AdminContext pair, ListDiskUsageRequest
   if (const Status status = co_await wait_until_pair_serves(pair); !status) {
     co_return forward_error(status);
   }
-  co_return co_await query_host(pair, std::move(request), timeout);
+  // A host has one data thread, so each pair is measured by another host.
+  const size_t host_index = request.measures_stored_bytes ? to_integer(pair.cluster.pair) : 0;
+  co_return co_await query_host(pair, std::move(request), timeout, host_index);
 }
 
 Task<HostsByDisk> fetch_open_hosts(AdminContext context) {

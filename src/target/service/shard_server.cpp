@@ -409,7 +409,9 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
   }
 
   Status submit_direct(HostIdentity host, DirectRequest& request) {
-    if (!is_data_shard() || !is_valid_request(request)) {
+    const bool is_permitted =
+        is_data_shard() || std::holds_alternative<ReadBlockMask>(request.operation);
+    if (!is_permitted || !is_valid_request(request)) {
       return make_error(ErrorCode::protocol_violation, "direct request {} of host {} is malformed",
                         request.sequence, host.host);
     }

@@ -1,11 +1,14 @@
 #include "host/disk/catalog/layer_usage.h"
 
+#include <deque>
 #include <map>
 #include <set>
 
 #include "host/disk/catalog/disk_name.h"
 #include "host/disk/catalog/layer_graph.h"
+#include "runtime/loop/cancellable.h"
 #include "runtime/loop/concurrency.h"
+#include "runtime/loop/task_limiter.h"
 
 namespace fencevol {
 namespace {
@@ -13,6 +16,9 @@ namespace {
 constexpr size_t snapshot_concurrency = 8;
 constexpr size_t disk_concurrency = 64;
 constexpr size_t mask_concurrency = 64;
+constexpr size_t layer_concurrency = 4;  // Of the requests for one layer of each of those disks.
+// A primary serves no other request while it counts the blocks of a group.
+constexpr size_t count_concurrency = 4;
 
 Task<Result<MapEntries>> read_map_entries(MetadataStore& store, BlockIndex block) {
   const Result<BlockPin> pin = co_await store.pin_block(block, LockMode::shared);
@@ -31,15 +37,19 @@ Task<Result<MapEntries>> scan_map(MetadataStore& store, uint64_t layer_id, uint6
 }
 
 // It recalls no lock, so it omits the blocks that are only in a host's cache.
-Task<Result<BlockMask>> list_stored_blocks(MetadataStore& store, MapEntry entry) {
-  if (get_mapping(entry) == 0) {
-    co_return BlockMask{};
-  }
-  const ExtentAddress extent = store.get_geometry().get_address(get_mapping(entry) - 1);
+Task<Result<BlockMask>> read_block_mask(MetadataStore& store, ExtentAddress extent) {
   const Result<Bytes> bytes = co_await await_callback<Result<Bytes>>([&](auto done) {
     store.get_volume().execute_direct(extent, {0, 1}, ReadBlockMask{}, std::move(done));
   });
   co_return bytes.map([](const Bytes& mask) { return decode<BlockMask>(mask).value(); });
+}
+
+Task<Result<BlockMask>> list_stored_blocks(MetadataStore& store, MapEntry entry) {
+  if (get_mapping(entry) == 0) {
+    co_return BlockMask{};
+  }
+  co_return co_await read_block_mask(store,
+                                     store.get_geometry().get_address(get_mapping(entry) - 1));
 }
 
 // The blocks of `entry` that `child_entry` hides are exclusive.
@@ -154,9 +164,13 @@ class BlockCounts {
       }
       const VolumeExtent extent = get_mapping(entry) - 1;
       const GroupIndex index = geometry.get_group(extent);
+      if (index >= groups_.size()) {
+        groups_.resize(index + 1);
+      }
       Group& group = groups_[index];
       if (!std::exchange(group.is_requested, true)) {
-        group.counts = co_await fetch_counts(geometry.get_address(geometry.get_extent(index, 0)));
+        std::ignore = co_await fetch_limiter_.run_task(
+            fetch_counts(geometry.get_address(geometry.get_extent(index, 0)), group));
         group.has_answer.notify_all();
       } else if (!group.counts) {
         co_await group.has_answer.wait();
@@ -178,33 +192,65 @@ class BlockCounts {
     Condition has_answer;
   };
 
-  Task<Result<Counts>> fetch_counts(ExtentAddress first_extent) {
+  Task<Status> fetch_counts(ExtentAddress first_extent, Group& group) {
     const Result<Bytes> bytes = co_await await_callback<Result<Bytes>>([&](auto done) {
       store_.get_volume().execute_direct(first_extent, {0, 1}, CountMappedBlocks{},
                                          std::move(done));
     });
-    co_return bytes.map([](const Bytes& counts) { return decode<Counts>(counts).value(); });
+    group.counts = bytes.map([](const Bytes& counts) { return decode<Counts>(counts).value(); });
+    co_return {};
   }
 
   MetadataStore& store_;
-  std::map<GroupIndex, Group> groups_;
+  std::deque<Group> groups_;  // Its growth invalidates no reference.
+  TaskLimiter fetch_limiter_{count_concurrency};
 };
 
+// Appends the disk offsets of those of 256 consecutive map blocks that a store holds. A mapping is
+// committed only after its map block has been stored, at least with a write intent.
+Task<Status> append_stored_map_offsets(MetadataStore& store, const CatalogEntry& layer,
+                                       uint64_t first_offset, std::vector<uint64_t>& offsets) {
+  static_assert(map_region_begin % blocks_per_extent == 0 &&
+                map_blocks_per_slot % blocks_per_extent == 0);
+  const BlockIndex first_block = get_map_block(layer.id, first_offset / extent_size);
+  const Result<BlockMask> blocks =
+      co_await read_block_mask(store, {metadata_shard, first_block / blocks_per_extent});
+  co_return blocks.map([&](const BlockMask& mask) {
+    mask.for_each_block([&](uint32_t index) {
+      if (const uint64_t offset = first_offset + index * map_block_span;
+          offset < layer.get_layer_size()) {
+        offsets.push_back(offset);
+      }
+    });
+  });
+}
+
+Task<Status> add_map_block_bytes(MetadataStore& store, BlockCounts& counts, uint64_t layer_id,
+                                 uint64_t offset, uint64_t& sum) {
+  const Result<MapEntries> entries = co_await scan_map(store, layer_id, offset);
+  if (!entries) {
+    co_return forward_error(entries);
+  }
+  co_return co_await counts.add_stored_bytes(*entries, sum);
+}
+
+// The unwritten ranges of a layer cost one request for each 255 GiB.
 Task<Status> add_layer_bytes(MetadataStore& store, BlockCounts& counts, const CatalogEntry& layer,
                              const Cancellation& cancellation, uint64_t& sum) {
-  for (uint64_t offset = 0; offset < layer.get_layer_size(); offset += map_block_span) {
-    if (Status status = cancellation.check_caller(); !status) {
-      co_return status;
-    }
-    const Result<MapEntries> entries = co_await scan_map(store, layer.id, offset);
-    if (!entries) {
-      co_return forward_error(entries);
-    }
-    if (Status status = co_await counts.add_stored_bytes(*entries, sum); !status) {
-      co_return status;
-    }
+  constexpr uint64_t mask_span = blocks_per_extent * map_block_span;
+  std::vector<uint64_t> offsets;
+  const Status status = co_await for_each_index(
+      divide_round_up(layer.get_layer_size(), mask_span), layer_concurrency, [&](uint64_t index) {
+        return run_unless_cancelled(
+            append_stored_map_offsets(store, layer, index * mask_span, offsets), cancellation);
+      });
+  if (!status) {
+    co_return status;
   }
-  co_return {};
+  co_return co_await for_each_index(offsets.size(), layer_concurrency, [&](uint64_t index) {
+    return run_unless_cancelled(add_map_block_bytes(store, counts, layer.id, offsets[index], sum),
+                                cancellation);
+  });
 }
 
 // Fails only if the caller has left: one damaged disk must not hide the others.
