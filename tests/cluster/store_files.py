@@ -9,8 +9,10 @@ from pathlib import Path
 import pytest
 
 from clients import run_qemu_io
-from harness import FENCEVOL, Cluster, Node, run_command, wait_until
+from harness import FENCEVOL, KIB, Cluster, Node, run_command, wait_until
 from loop_device import attach_loop_device
+
+SEGMENT_SIZE = 256 * KIB  # In a store of the harness's default size.
 
 
 def get_store_path(target: Node) -> Path:

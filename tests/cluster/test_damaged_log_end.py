@@ -11,10 +11,15 @@ import pytest
 
 from clients import connect_handle, open_disk
 from harness import MIB, wait_until
-from store_files import get_store_path, stop_second_target, wait_for_reason, write_bytes_at
+from store_files import (
+    SEGMENT_SIZE,
+    get_store_path,
+    stop_second_target,
+    wait_for_reason,
+    write_bytes_at,
+)
 
 BLOCK_SIZE = 4096
-SEGMENT_SIZE = 64 * BLOCK_SIZE
 HEADER_SIZE = 40
 NONCE_SIZE = 8
 LOG_ID_SIZE = 12  # The store's nonce and the group, which the sequence number follows.

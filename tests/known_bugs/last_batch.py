@@ -9,8 +9,7 @@ import nbd
 from harness import MIB, Node, wait_until
 from known_bug import BLOCK_SIZE
 from scenario import Scenario
-from store_files import get_store_path
-from test_damaged_log_end import SEGMENT_SIZE
+from store_files import SEGMENT_SIZE, get_store_path
 
 
 def advance_into_segments(handle: Any, targets: Sequence[Node]) -> None:

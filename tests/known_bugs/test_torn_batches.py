@@ -5,8 +5,7 @@ import os
 from clients import connect_handle
 from known_bug import BLOCK_SIZE, expect_bug, is_start_blocked, report_bug_if
 from last_batch import advance_into_segments, write_last_batch
-from store_files import get_store_path, stop_second_target, write_bytes_at
-from test_damaged_log_end import SEGMENT_SIZE
+from store_files import SEGMENT_SIZE, get_store_path, stop_second_target, write_bytes_at
 
 
 @expect_bug("K234")
