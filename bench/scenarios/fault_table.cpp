@@ -26,6 +26,7 @@ constexpr Duration client_poll_interval = 20ms;
 constexpr int64_t slow_disk_delay_ms = 50;
 constexpr Duration slow_target_deadline = 3s;
 constexpr double usual_latency_factor = 2;
+constexpr size_t added_monitor_total = 5;
 constexpr double maintenance_stall_target_ms = 2000;
 
 // Ends the current phase after the backlog of a fault has drained.
@@ -250,11 +251,23 @@ void restart_nodes(ScenarioRun& run, const std::function<void()>& restart) {
   add_stall_finding(run, phase, maintenance_stall_target_ms);
 }
 
-// The procedure of an upgrade, with the same program before and after it.
 void run_rolling_restart(ScenarioRun& run, const Phase& /*baseline*/) {
-  restart_nodes(run, [&run] {
-    run.cluster.restart_cluster();
+  restart_nodes(run, [&run] { run.cluster.restart_cluster(); });
+}
+
+// A build with the next wire version; see tests/next_release/.
+std::filesystem::path get_next_program_path() {
+  return get_own_executable().replace_filename("fencevol-next");
+}
+
+void upgrade_cluster(ScenarioRun& run, const Phase& /*baseline*/) {
+  const Json previous_level = run.cluster.fetch_status().at("wire_level");
+  restart_nodes(run, [&] {
+    run.cluster.restart_cluster(get_next_program_path());
     run.cluster.finalize_upgrade();
+    run.wait_for_status("a higher wire level", [&](const Json& status) {
+      return status.at("wire_level") > previous_level;
+    });
   });
 }
 
@@ -269,8 +282,7 @@ void rotate_key(ScenarioRun& run, const Phase& /*baseline*/) {
   });
 }
 
-void add_monitors(ScenarioRun& run, const Phase& /*baseline*/) {
-  const size_t monitor_count = run.cluster.list_nodes("monitor").size() + 2;
+void set_monitor_count(ScenarioRun& run, size_t monitor_count) {
   run.cluster.start_cluster({fmt::format("--monitors={}", monitor_count)});
   run.wait_for_status("every monitor to vote", [monitor_count](const Json& status) {
     return std::cmp_equal(std::ranges::count_if(status.at("monitors"),
@@ -280,6 +292,18 @@ void add_monitors(ScenarioRun& run, const Phase& /*baseline*/) {
                                                 }),
                           monitor_count);
   });
+}
+
+void add_monitors(ScenarioRun& run, const Phase& /*baseline*/) {
+  set_monitor_count(run, added_monitor_total);
+  add_stall_finding(run, end_fault_phase(run), maintenance_stall_target_ms);
+}
+
+void remove_monitors(ScenarioRun& run, const Phase& /*baseline*/) {
+  run.recorder.begin_phase("setup", false);
+  set_monitor_count(run, added_monitor_total);
+  run.recorder.begin_phase("fault", true);
+  set_monitor_count(run, added_monitor_total - 2);
   add_stall_finding(run, end_fault_phase(run), maintenance_stall_target_ms);
 }
 
@@ -328,7 +352,7 @@ struct Fault {
   std::optional<uint32_t> host_index;
 };
 
-// `cluster up` resets the placement of threads, so the last two come last.
+// `cluster up` resets the placement of threads, so the faults that run it follow the others.
 constexpr auto faults = std::to_array<Fault>({
     {"host-restarted", inject_host_restart, restarted_host_index},
     {"host-paused", inject_host_pause, paused_host_index},
@@ -342,10 +366,14 @@ constexpr auto faults = std::to_array<Fault>({
     {"key-rotation", rotate_key},
     {"spare", inject_target_loss},
     {"monitors-added", add_monitors},
+    {"monitors-removed", remove_monitors},
+    {"upgrade", upgrade_cluster},
 });
 
+// After `upgrade`, the program under test can start no node of that cluster.
 bool is_selected(const ScenarioOptions& options, std::string_view name) {
-  return options.fault_names.empty() || std::ranges::count(options.fault_names, name) != 0;
+  return options.fault_names.empty() ? name != "upgrade"
+                                     : std::ranges::count(options.fault_names, name) != 0;
 }
 
 }  // namespace
@@ -364,6 +392,10 @@ ScenarioPlan make_fault_table_plan(const ScenarioOptions& options, uint32_t host
       !std::filesystem::exists(get_shim_path())) {
     throw SetupError("the faults of a disk need {}; build the target fault_shim",
                      get_shim_path().string());
+  }
+  if (is_selected(options, "upgrade") && !std::filesystem::exists(get_next_program_path())) {
+    throw SetupError("`upgrade` needs {}; build the target fencevol-next",
+                     get_next_program_path().string());
   }
   ScenarioPlan plan = make_host_loss_plan(options, host_count);
   plan.settings = {"spare_delay=2s"};

@@ -148,7 +148,11 @@ void LocalCluster::stop_cluster() const {
 }
 
 void LocalCluster::restart_cluster() const {
-  run_successfully({find_fencevol(), "cluster", "restart", "--dir", directory_});
+  restart_cluster(find_fencevol());
+}
+
+void LocalCluster::restart_cluster(const std::filesystem::path& program) const {
+  run_successfully({program, "cluster", "restart", "--dir", directory_});
 }
 
 void LocalCluster::start_node(const std::string& node_name,

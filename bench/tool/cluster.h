@@ -55,6 +55,8 @@ class LocalCluster : public ClusterCommands {
   void stop_cluster() const;
   // Restarts every node in turn.
   void restart_cluster() const;
+  // The same, after which the nodes run `program`.
+  void restart_cluster(const std::filesystem::path& program) const;
   // `environment` has further variables of the node, as NAME=VALUE.
   void start_node(const std::string& node_name,
                   const std::vector<std::string>& environment = {}) const;

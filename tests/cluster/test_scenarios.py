@@ -71,6 +71,7 @@ def test_clients_of_an_interrupted_host_resume_or_restart(unstarted_cluster, fau
         "target-unreadable",
         "rolling-restart,key-rotation",
         "monitors-added,spare",
+        "monitors-removed,upgrade",
     ],
 )
 def test_fault_table_reports_the_selected_faults(unstarted_cluster, fault_names):
