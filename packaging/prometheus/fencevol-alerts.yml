@@ -143,12 +143,12 @@ groups:
 
       - alert: FencevolMixedReleases
         expr: >
-          count by (cluster_id, release) (fencevol_node_info)
+          fencevol_node_info
             and on (cluster_id) count by (cluster_id) (count by (cluster_id, release) (fencevol_node_info)) > 1
         for: 1d
         labels: {severity: warning}
         annotations:
-          summary: '{{ $value }} nodes run release {{ $labels.release }}, and others do not. `fencevol status` lists them.'
+          summary: '{{ $labels.node }} runs release {{ $labels.release }}, and other nodes do not.'
 
       - alert: FencevolUpgradeNotFinalized
         expr: max by (cluster_id) (max_over_time(fencevol_cluster_upgrade_pending[5m])) > 0

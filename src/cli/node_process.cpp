@@ -13,6 +13,7 @@
 #include <filesystem>
 
 #include "base/log.h"
+#include "base/release.h"
 #include "base/units.h"
 #include "cli/metrics/metrics_server.h"
 #include "cli/shutdown_timer.h"
@@ -203,6 +204,7 @@ Status run_until_stopped(const ClusterConfig& cluster, NodeReference node,
   });
 
   log_info("starting as process {} on {}", ::getpid(), node.config->address);
+  context.events.record_event("start", node.config->name, "release " + get_own_release().name);
   running_node = start_node(node.role, context);
   const std::unique_ptr<MetricsServer> metrics = start_metrics_server(context, *running_node);
   // The node listens by now. A node whose start has failed runs no callback.

@@ -1,14 +1,36 @@
 """The alert rules, and the metrics that they rest on, show what `status` shows."""
 
 import json
+import subprocess
 
 from harness import FENCEVOL, REPOSITORY, run_command, wait_until
 from store_files import get_store_path
-from test_monitoring import fetch_metrics, get_values
+from test_monitoring import ALERT_RULES, fetch_metrics, get_values
 
 
 def fetch_cluster_values(cluster, name, *labels):
     return get_values("".join(map(fetch_metrics, cluster.monitors)), name, *labels)
+
+
+def is_alert_firing(cluster, name, minutes=6, metric_prefix="fencevol", **labels):
+    """Evaluates the rules as if the current metrics stayed the same for `minutes`."""
+    lines = "".join(map(fetch_metrics, cluster.nodes)).splitlines()
+    samples = [line.rsplit(" ", 1) for line in lines if line.startswith(metric_prefix)]
+    series = [{"series": key, "values": f"{float(value):f}+0x{minutes}"} for key, value in samples]
+    selector = "".join(f',{key}="{value}"' for key, value in labels.items())
+    check = {
+        "expr": f'max(ALERTS{{alertname="{name}",alertstate="firing"{selector}}})',
+        "eval_time": f"{minutes}m",
+        "exp_samples": [{"labels": "{}", "value": 1}],
+    }
+    test = {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
+    path = cluster.scratch_directory / "alert_test.yml"
+    path.write_text(json.dumps({"rule_files": [str(ALERT_RULES)], "tests": [test]}))
+    return subprocess.run(["promtool", "test", "rules", path], check=False).returncode == 0
+
+
+def wait_for_alert(cluster, name, **options):
+    wait_until(lambda: is_alert_firing(cluster, name, **options), f"{name} fires")
 
 
 def test_removed_host_has_no_state(cluster):

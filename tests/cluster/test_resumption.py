@@ -8,6 +8,7 @@ import pytest
 from attachments import attach_disks, get_states, open_refused_export, run_on_host, run_refused
 from clients import QemuClient, connect_handle, open_disk, run_qemu_io
 from harness import wait_until
+from test_alert_inputs import wait_for_alert
 from test_monitoring import fetch_metrics, get_values
 from test_second_starts import Vm
 
@@ -164,3 +165,4 @@ def test_each_pair_decides_for_its_own_disks(unstarted_cluster):
     metrics = fetch_metrics(host)
     assert get_values(metrics, "fencevol_host_stale_attachment") == [1]
     assert get_values(metrics, "fencevol_host_stale_attachment", f'"{token}"', '"stale-1"') == [1]
+    wait_for_alert(cluster, "FencevolStaleAttachment", token=token, disk="stale-1")

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from harness import BIN_DIRECTORY, FENCEVOL, run_command, wait_until
-from test_alert_inputs import fetch_cluster_values
+from test_alert_inputs import fetch_cluster_values, is_alert_firing
 from test_monitoring import fetch_metrics, get_values
 from test_spares import get_spare_states, wait_for_warning
 from verifying_load import run_load
@@ -98,6 +98,21 @@ def test_downgrade_under_load_before_finalization(cluster):
     wait_for_pending_value(0)
     assert "the wire level is 6" in cluster.run_cli("upgrade", "finalize")
     assert cluster.list_events("upgrade") == []
+
+
+def test_status_events_metrics_and_alerts_name_the_release_of_each_node(cluster):
+    options = {"minutes": 25 * 60, "metric_prefix": "fencevol_node_info"}
+    assert not is_alert_firing(cluster, "FencevolMixedReleases", **options)
+    upgraded_nodes = [cluster.monitors[0], cluster.targets[0], cluster.hosts[0]]
+    install_program(cluster, upgraded_nodes, NEXT_FENCEVOL)
+    releases = {node.name: get_release_name(FENCEVOL) for node in cluster.nodes}
+    releases |= {node.name: "next" for node in upgraded_nodes}
+    wait_until(lambda: get_releases(cluster) == releases, "status has every release")
+    details = {event["subject"]: event["detail"] for event in cluster.list_events("start")}
+    assert details == {name: f"release {release}" for name, release in releases.items()}
+    for node in (cluster.monitors[0], cluster.targets[1], cluster.hosts[0]):
+        labels = {"node": node.name, "release": releases[node.name]}
+        assert is_alert_firing(cluster, "FencevolMixedReleases", **options, **labels)
 
 
 def test_no_pair_is_finalized_while_a_node_is_old_or_down(unstarted_cluster):

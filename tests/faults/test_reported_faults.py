@@ -1,7 +1,5 @@
 """`status`, `wait`, `target drain` and the alerts, with faults of nodes that keep running."""
 
-import json
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,32 +8,12 @@ import pytest
 from clients import run_qemu_io
 from harness import wait_until
 from store_files import assert_written_disk_is_intact, create_written_disk, get_store_path
-from test_monitoring import ALERT_RULES, fetch_metrics
+from test_alert_inputs import is_alert_firing, wait_for_alert
 from test_store_loss import wait_for_exit
 
 
 def wait_for_detail(cluster, text):
     wait_until(lambda: text in str(cluster.get_status()["health_details"]), f"status has {text!r}")
-
-
-def is_alert_firing(cluster, name):
-    """Evaluates the rules as if the current metrics stayed the same for 6 minutes."""
-    lines = "".join(map(fetch_metrics, cluster.nodes)).splitlines()
-    samples = [line.rsplit(" ", 1) for line in lines if not line.startswith("#")]
-    series = [{"series": key, "values": f"{float(value):f}+0x6"} for key, value in samples]
-    check = {
-        "expr": f'max(ALERTS{{alertname="{name}",alertstate="firing"}})',
-        "eval_time": "6m",
-        "exp_samples": [{"labels": "{}", "value": 1}],
-    }
-    test = {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
-    path = cluster.scratch_directory / "alert_test.yml"
-    path.write_text(json.dumps({"rule_files": [str(ALERT_RULES)], "tests": [test]}))
-    return subprocess.run(["promtool", "test", "rules", path], check=False).returncode == 0
-
-
-def wait_for_alert(cluster, name):
-    wait_until(lambda: is_alert_firing(cluster, name), f"{name} fires")
 
 
 def test_only_the_target_with_an_unreadable_store_can_be_drained(unstarted_scenario):

@@ -4,7 +4,7 @@ import pytest
 
 from harness import wait_until
 from proxy import Conditions
-from test_alert_inputs import fetch_cluster_values
+from test_alert_inputs import fetch_cluster_values, wait_for_alert
 from verifying_load import run_load
 
 
@@ -24,6 +24,13 @@ def wait_for_slow_target(cluster, part):
     wait_until(
         lambda: fetch_cluster_values(cluster, "fencevol_cluster_target_slow", *labels) == [1],
         "the metric names the slow part",
+    )
+    wait_for_alert(
+        cluster,
+        "FencevolTargetSlow",
+        metric_prefix="fencevol_cluster_target_slow",
+        target=target.name,
+        part=part,
     )
     return target
 
