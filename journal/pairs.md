@@ -53,3 +53,21 @@ Seconds, in one run with 4 hosts and stores in memory. All nodes shared four cor
 | An idle monitor after the addition: millicores; MB | 26; 23 | 60; 26 | 266; 71 |
 
 Creation grows with the number of pairs, because every catalog is searched for each name.
+
+## Retiring a pair
+
+After `pair remove`, the empty pair's targets had to keep running. Without them `status` was `unavailable`, `wait`, `disk list`, `check` and
+`upgrade finalize` failed, and after the next cold start the pair's filter was incomplete, so that no disk could be created anywhere.
+
+| Option | Result |
+|---|---|
+| Treat every closed and empty pair as needing no targets | Rejected. `pair reopen` exists, so old disks of the monitors could show a pair as empty that has disks again, and no log would expose them |
+| List the retired pairs in pair 0's view | Rejected. Two views must then agree that the pair is empty |
+| An irreversible `pair retire`, in the pair's own view | Chosen. Every later view is retired too, so its cold start needs no log |
+
+The monitors report a retired pair without targets, shards and hosts, so that health, metrics, fences and upgrades needed no case for it. Its consensus keeps running.
+
+Two things in the pair outlive its disks. A move's other side may be unsettled; it is kept under another name, as after a rollback. And the client summaries prove which processes
+lost writes there. Treating them as lost would have made every running VM stale at each restart of its host. Instead, only the open that would need the summary is refused.
+
+Pair 0 cannot be retired, because its log records the holds and the list of pairs.

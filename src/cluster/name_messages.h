@@ -41,6 +41,9 @@ struct PairClosure {
   bool is_closed = false;
 };
 
+// Sets View::is_retired. The pair must be closed, and its complete filter must count no name.
+struct PairRetirement {};
+
 // Makes the filter incomplete. The sender holds all creation locks while it inserts any names.
 struct NameFilterReset {};
 
@@ -59,7 +62,8 @@ struct NameFilterRebuild {
 // addition.
 struct NameFilterRequest {
   ClusterId cluster_id{};
-  std::variant<NameAddition, NameFilterReset, NameFilterRebuild, PairClosure> change;
+  std::variant<NameAddition, NameFilterReset, NameFilterRebuild, PairClosure, PairRetirement>
+      change;
 };
 
 }  // namespace fencevol

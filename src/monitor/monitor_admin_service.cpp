@@ -128,7 +128,8 @@ class RequestHandler {
   }
 
   bool are_settings_logged(uint64_t revision) const {
-    return monitor_->get_view().logged_settings_revision >= revision;
+    const View& view = monitor_->get_view();
+    return view.is_retired || view.logged_settings_revision >= revision;
   }
 
   // I22: a command succeeds only once old disks of the monitors cannot undo it unnoticed.
@@ -262,6 +263,10 @@ class RequestHandler {
   }
 
   Response handle_request(ForcePrimaryRequest request) {
+    if (monitor_->get_view().is_retired) {
+      co_return make_error(ErrorCode::invalid_argument, "{}",
+                           describe_retirement(context_.cluster.pair));
+    }
     Status status = co_await wait_as_leader([&] {
       return can_propose() &&
              !is_log_report_pending(monitor_->get_view(),

@@ -74,6 +74,35 @@ Status rebuild_filter(View& view, PairIndex pair, const NameFilterRebuild& rebui
   return {};
 }
 
+Status retire_pair(ViewDraft& draft, PairIndex pair) {
+  View& view = draft.edit_view();
+  if (pair == PairIndex{}) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "pair 0 cannot be retired: its targets record the holds and the list of pairs");
+  }
+  if (!view.is_closed || !view.is_name_filter_complete() || view.name_filter.count_names() != 0) {
+    return make_error(ErrorCode::invalid_argument,
+                      "pair {0} is not closed and empty; run `fencevol pair remove {0}` first",
+                      pair);
+  }
+  if (std::exchange(view.is_retired, true)) {
+    return {};
+  }
+  // No lease protects any data here, so the epochs end without a fence.
+  for (HostEntry& host : view.hosts) {
+    if (host.has_epoch()) {
+      host.state = HostState::stopped;
+      host.epoch = get_next(host.epoch);
+    }
+  }
+  for (TargetEntry& target : view.targets) {
+    target.replacement_state = ReplacementState::none;
+  }
+  draft.add_event("configuration", "pairs", fmt::format("retired pair {}", pair));
+  return {};
+}
+
 }  // namespace
 
 Result<Decision> decide_filter_change(const View& view, PairIndex pair,
@@ -81,6 +110,9 @@ Result<Decision> decide_filter_change(const View& view, PairIndex pair,
   if (request.cluster_id != view.cluster_id) {
     return make_error(ErrorCode::invalid_argument, "the request has cluster_id {:x}; expected {:x}",
                       to_integer(request.cluster_id), to_integer(view.cluster_id));
+  }
+  if (view.is_retired && !std::holds_alternative<PairRetirement>(request.change)) {
+    return make_error(ErrorCode::invalid_argument, "{}", describe_retirement(pair));
   }
   ViewDraft draft(view);
   View& next = draft.edit_view();
@@ -92,6 +124,7 @@ Result<Decision> decide_filter_change(const View& view, PairIndex pair,
             next.is_closed = closure.is_closed;
             reset_filter(next.name_filter);
           },
+          [&](const PairRetirement&) { status = retire_pair(draft, pair); },
           [&](const NameFilterReset&) { reset_filter(next.name_filter); },
           [&](const NameFilterRebuild& rebuild) { status = rebuild_filter(next, pair, rebuild); }},
       request.change);

@@ -192,6 +192,11 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
     raise_epoch_floor(round);
     return round.draft.take_decision();
   }
+  // I22: every view after a retirement is retired too, so no log can show anything that matters.
+  if (view.is_retired && evidence.is_cold_start(view)) {
+    confirm_view(evidence, round.draft);
+    return round.draft.take_decision();
+  }
   if (find_view_wait_reason(view, evidence)) {
     return std::nullopt;
   }
@@ -214,8 +219,10 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   apply_store_rules(round);
   apply_move_rules(round);
   apply_slow_target_rules(round);
-  apply_spare_rules(round);
-  apply_host_rules(round);
+  if (!view.is_retired) {
+    apply_spare_rules(round);
+    apply_host_rules(round);
+  }
   confirm_exclusions(round);
   confirm_logged_settings(round);
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
