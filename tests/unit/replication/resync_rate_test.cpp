@@ -78,5 +78,42 @@ INSTANTIATE_TEST_SUITE_P(Resync, ResyncBesideABulkWriter,
                                          Load{30'000'000, true}, Load{30'000'000, false},
                                          Load{125'000'000, true}, Load{125'000'000, false}));
 
+// K58. Without a limit, the writer keeps 4 MiB uncommitted, which take the link 2.8 s.
+TEST(FailBack, WaitsForAShortLogOnAFullLinkWithoutAPause) {
+  constexpr uint64_t record_block_count = 32;
+  constexpr Lsn window_record_count = 32;
+  TestCluster cluster(make_idle_options(1, 64 * mebibyte));
+  cluster.kill_target(1);
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.get_entry(data_shard).in_sync.size() == 1; }));
+  cluster.start_target(1);
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.get_entry(data_shard).in_sync.size() == 2; }));
+  cluster.get_network()
+      .get_link(cluster.get_machine(0), cluster.get_machine(1))
+      .conditions.bytes_per_second = 1'500'000;
+  const uint64_t abandoned_count = get_counter("replication.hand_over_abandoned");
+  const ShardEpoch epoch = cluster.get_entry(data_shard).epoch;
+  const uint64_t request_count = get_counter("replication.hand_over_requested");
+  std::vector<BlockIndex> blocks(record_block_count);
+  std::iota(blocks.begin(), blocks.end(), 0);
+  const auto write_until_hand_over = [&] {
+    if (get_counter("replication.hand_over_requested") != request_count) {
+      return true;
+    }
+    OracleService& service = *cluster.get_oracle(data_shard).service;
+    const PrimaryLog& log = service.get_log();
+    while (!service.is_paused() && log.get_block_interval() == Duration::zero() &&
+           log.get_state().position.lsn < log.get_committed_position().lsn + window_record_count) {
+      service.write_blocks(blocks);
+    }
+    return false;
+  };
+  ASSERT_TRUE(cluster.wait_until(write_until_hand_over, 20s));
+  EXPECT_EQ(get_counter("replication.hand_over_abandoned"), abandoned_count);
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_entry(data_shard).epoch > epoch; }));
+  cluster.verify_replicas();
+}
+
 }  // namespace
 }  // namespace fencevol
