@@ -260,10 +260,12 @@ void add_scenario_command(CLI::App& parent, const ScenarioDefinition& definition
       ->delimiter(',')
       ->check(CLI::IsMember(list_fault_names()))
       ->default_str("");
-  app.add_option("--scale", arguments->scale_divisor, "Divide disks and rates by this number")
+  app.add_option("--scale", arguments->scale_divisor, "Divide disks, rates and locks by this")
       ->check(count_range);
   add_workload_options(app, arguments->workload);
   app.callback([arguments, &definition] {
+    arguments->scenario.lock_count =
+        divide_round_up(arguments->scenario.lock_count, arguments->scale_divisor);
     run_scenario(definition, arguments->session,
                  check_workload(divide_workload(arguments->workload, arguments->scale_divisor)),
                  arguments->scenario);
