@@ -88,5 +88,6 @@ was 2.5 to 10 cores, so they cannot exclude a small one:
 ## Not done
 
 - A stall of 8 s without a fault ([promise-check](promise-check.md)) did not recur. K56, K58 and K287 are unchanged.
-- A host that crashed, was fenced and missed a failover joined only after 5 s, apparently because its drain waits for every shard although one has failed.
+- A host that crashed, was fenced and missed a failover joined only after 5 s. The guess that its drain waits for every shard although one has failed was incomplete. The drain had no view, and addressed the former primary,
+  which keeps a host's connection as a standby and never answers. The host now receives views during the drain, without asking for an epoch, and a newer shard epoch ends that shard's drain (`test_drain_does_not_wait_for_a_former_primary`).
 - With stores of 3 GiB, a host had only 154,000 to 165,000 locks after writes to 200,000 extents, and with 6 GiB all. That was not traced.

@@ -38,15 +38,35 @@ No rule here is needed for safety: each only delays a fence or an exclusion.
 - That `stall_timeout` could count from the start of the wait. `LinkCut.WaitsForAMajorityWithoutTargetsAddUp` failed, because waits that come and go then never end in a fence. It counts from the time at which the host became late.
 - That restarting the timer after the handshake would be enough. A spare stream completes its handshake outside that timer, so the timeout never grew.
 
-## What remains
+## What remained
 
 On [separate machines](scale-out.md#results), a backlog of 42 s in the shared disk's pair fenced nobody. But three runs got hosts fenced whose own machine was starved and whose link was saturated, mostly for
-silence toward the monitors. K730 stays open for that. Targets with a slow link were still excluded, now beside peers with round trips under 9 ms.
+silence toward the monitors. Targets with a slow link were still excluded, now beside peers with round trips under 9 ms.
 
 | Attempt, not in the product | Result |
 |---|---|
 | Count the round trip of heartbeats as a scheduling delay | Passed in the simulator, but two of those three runs had it. Probably the late answers are lost with their replaced connection |
 | Count the age of the newest heartbeat that a majority had answered | Passed `Saturation.*` with a test of that loss. It has run neither the other tests nor on machines |
 
-`Saturation.HostsThatAreLateTogetherAreNotFenced` failed at 18.4 s when another change shifted the monitors' ticks. That is `stall_timeout` after its first cut, so the links probably heal for too short a time between
-its rounds for any heartbeat to report a recovery. This was not traced.
+## Silence toward the monitors
+
+The simulator, with 48 hosts of which at most four are late, showed four ways to the fence of a running host. Each test failed before the change. `HostDelays` now has all of these rules.
+
+| Cause | Rule | Test of `LargeSaturation` | Cost |
+|---|---|---|---|
+| Only a host's own report was evidence, and a silent host reports nothing | Four hosts whose silences begin within about 1 s each count as delayed by `fence_timeout` / 3 | `HostsThatBecomeSilentTogetherAreNotFenced` | Four hosts that lose power together are fenced after 5.5 s instead of 1.5 s. Nothing tells them from a frozen machine |
+| A saturated link is no scheduling delay | The leader counts each silence that has ended as a delay | `HostsThatHaveLostHeartbeatsMayBeSilentForLonger` | None for a host without a recent silence, unless an eighth of the hosts had one |
+| Late answers cost the lease, but leave no gap | A host whose usual round trip to the monitors exceeds 300 ms has `stall_timeout` | `AHostWithLateAnswersMayBeSilentForLonger` | Such a host that dies is fenced after 15 s |
+| **A host closes a connection that has timed out, which the monitors took for its exit.** That voided every allowance, after 0.8 s | A close is an exit only if it follows a recent heartbeat whose sender was being answered | `AHostThatReplacesItsConnectionsHasNotExited` | A host that is paused and then killed counts as silent |
+
+The last one probably explains why counting round trips did not help on machines. A single dead host, also beside late ones, and any number of killed processes are still fenced within 2 s: `AHostThatDiesBesideLateHostsIsFencedAfterTheFenceTimeout`,
+`HostsThatExitTogetherAreFencedAfterTheFenceTimeout`.
+
+The host's own measure of its renewals was not taken: an outage of the monitors would make every host report a delay, and so slow the fence of a dead one. `stall_timeout` for a silent group was rejected too,
+because 5.5 s covers the silences of up to 3 s that were seen, and grows once two of the group return.
+
+## The test that failed once
+
+`Saturation.HostsThatAreLateTogetherAreNotFenced` had failed at 18.4 s when another change shifted the monitors' ticks. Shifting its start in steps of 7 ms made it fail in 16 of 60 runs. Its links heal for 2 to 14 ms between the rounds,
+so only some of a host's connections deliver a message, whereas a recovery needed all primaries to be reachable in one report. The first guess, that no heartbeat falls into that time, was wrong: a primary stays reachable for 0.7 s.
+Each session now counts its recoveries. With that, 0 of the 60 runs failed. `TheRecoveryOfOneConnectionCounts` has the case without chance.

@@ -107,7 +107,7 @@ In the first series, a host in 23 pairs used 0.057 cores at 195 ops/s and 0.063 
 | 16 pairs, selected machines | Carried 240. During `pair balance`, the echo from one machine of hosts rose to 4.8 s, and two of its hosts were fenced for silence |
 | 16 single pairs | 0, 20, 20, 30, 40, 40, 50, 50, 50, 60, 60, 60, 60, 70, 70, 80. The 0 had a backlog at 20 |
 | Four times 4 pairs | 160, 200, 200, 280: 1.1 of linear. Two had a backlog in a lower step. `pair balance` moved 1 to 12 disks |
-| Twice 8 pairs, with [late heartbeats](saturation.md#what-remains) | 160, after a backlog at 120. In the other, nine hosts of one machine were fenced |
+| Twice 8 pairs, with [late heartbeats](saturation.md#what-remained) | 160, after a backlog at 120. In the other, nine hosts of one machine were fenced |
 | 16 pairs, the same | 46 moves lowered the busiest pair from 17,400 to 12,000 requests a second. It carried 320, and had a backlog at 480. Then 14 hosts of one machine were fenced, and the run ended at its timeout |
 
 `iperf3` ran in both directions between the targets of each selected pair, beside paced traffic from the hosts' machines. The links carried 50 to 419 MB/s; the slowest had 3.2 cores of steal. At 1.55 KB

@@ -50,3 +50,31 @@ With its fence timeouts, its check for a fence is all but void. The old limits a
 **A fixed schedule of losses.** With random losses of 60%, `test_packet_loss_fences_nobody` came to show the fence in only one run of 15. At 70%, 7 of 8 fences were for "no progress", with the
 lease held: all connections to one target were silent together. The test now produces that: each connection to a target loses 12 consecutive data segments of every 20. Handshakes, acknowledgments and
 heartbeats pass, so the execution is not that of a cut. The host was fenced in 30 of 30 runs, with ten clusters on four cores, and in 0 of 4 with one lost segment of every 20.
+
+## The rest
+
+**Loss.** Heartbeats have their own connections and thread, and a host that they show to be running is judged by its link: connections recover on a lossy link, and never behind a cut.
+A host one of whose sessions or heartbeats has resumed within `stall_timeout` gets `stall_timeout` to progress, as does one with [late answers](../saturation.md#silence-toward-the-monitors).
+The first rule does not delay the fence for silence, so a dead host is fenced as before.
+
+Random loss for 25 s, with a shared disk that three hosts write, on a busy machine; runs with a fence, of three:
+
+| Loss | Toward all nodes | Toward the targets |
+|---|--:|--:|
+| 35% | 0 | 0 |
+| 50% | 0 | 0 |
+| 60% | 1, after 1.9 s | 0 |
+
+Resumed heartbeats were added as evidence after that fence. The earlier code was not run beside these.
+
+A further TCP connection to each target, only for pings, was not built. Pings do wait behind data, but every byte that arrives keeps the last ping valid, and another connection loses as many segments.
+Datagrams would survive more loss, at the price of a second port and a second kind of authentication. They would not serve the waiters, who need the data connection.
+
+The expected failure lost 12 consecutive segments of every connection, from a healthy state. No handshake and no message passes that within 25 s, so its waiters need the fence, as behind a cut.
+`test_packet_loss_fences_nobody` now has that schedule for 5 s after a recovery, and `test_loss_that_lets_no_message_through_does_not_block_a_waiter` requires the fence.
+
+**Resets.** A read that a whole session has not answered is split into its blocks, under the pin of the whole. 256 KiB at 64 KiB/s with a reset every second now arrive within 8 s; before, they never did.
+A metadata write and a direct operation stay atomic, so a session must be long enough for one of them. Otherwise the holder is fenced after `stall_timeout`, unless most hosts are being reset.
+
+The tests of the stall detection had used a read that never arrived. They keep their time limits, with sessions that carry less than one block. Slowing the link for that was a wrong guess in the scenarios:
+the large ping then fails too, which adds another `stall_timeout`. They reset every 40 ms instead.

@@ -30,3 +30,15 @@ catalog page is rebuilt from the headers, and no longer from a cache.
 
 **Tests.** `UnreachableHost.AListingDoesNotWaitForTheCreatorOfADisk`, `ACreationDoesNotWaitForItsPageOrItsFreeSlot`,
 `OnlyARequestBehindAnInspectionMakesItAwaited` and test_paused_host.py fail without the fixes.
+
+## The trim, later
+
+A trim needs the map block only to free an extent, and zeroing frees the store's space without it. Its request is now *optional*: it gets nobody fenced, and the master refuses it once a recall has been
+unanswered for 1 s. The trim then zeroes its range under the shared lock. The recall stays pending, so further trims are refused at once. A refusal is a grant that adds nothing, so it changes no state that a model covers.
+
+The earlier attempt had failed because a reader behind the trim counted as waiting for the holder. A reader now waits for another reader only behind a request that is not optional.
+
+**Cost.** The first trim waits 1 s, and its extents stay mapped until they are trimmed again, which is one more case of K70. Freeing them in the background was not built: it would be a modification that no snapshot, move or close drains.
+A trim of blocks that the silent host has cached still gets it fenced.
+
+**Tests.** `test_trim_does_not_get_a_paused_reader_of_another_extent_fenced`; `TrimsDoNotGetAPausedReaderOfAnotherExtentFenced` and `ATrimOfBlocksThatAPausedHostHasCachedWaitsForItsFence` of `HostFailure`.

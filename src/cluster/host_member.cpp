@@ -17,8 +17,11 @@ class HeartbeatHostMember final : public HostMember {
                       const HostMemberOptions& options)
       : context_(context),
         observer_(observer),
+        may_join_(!options.is_join_deferred),
         client_(context,
-                {HostHeartbeat{.name = context.node.name, .address = context.node.address}},
+                {HostHeartbeat{.name = context.node.name,
+                               .address = context.node.address,
+                               .is_leaving = !may_join_}},
                 options),
         move_file_(context, [this] { publish_state(); }) {
     client_.serve_loop(context.loop, [this](const ViewPointer& view) { handle_view(view); });
@@ -29,6 +32,11 @@ class HeartbeatHostMember final : public HostMember {
       std::get<HostHeartbeat>(content.member).report = std::move(report);
       return false;
     });
+  }
+
+  void start_joining() override {
+    may_join_ = true;
+    publish_state();
   }
 
   void stop_joining() override {
@@ -60,7 +68,7 @@ class HeartbeatHostMember final : public HostMember {
  private:
   void handle_view(const ViewPointer& view) {
     move_file_.record_view(*view);
-    observer_.on_hold_state(view->is_host_held(context_.node.name));
+    observer_.on_any_view(view);
     if (identity_) {
       const HostEntry* entry = view->find_host(identity_->host);
       if (entry != nullptr && entry->epoch == identity_->epoch &&
@@ -174,7 +182,7 @@ class HeartbeatHostMember final : public HostMember {
   std::optional<HostIdentity> fencing_identity_;  // Until a view shows the epoch bump.
   HostEpoch ended_epoch_{};
   bool has_promised_lease_ = false;
-  bool may_join_ = true;
+  bool may_join_;
   bool is_leaving_ = false;
   Callback<Status> on_left_;
   std::unique_ptr<Timer> leave_timer_;

@@ -44,8 +44,8 @@ class HostMemberObserver {
   // Follows on_epoch_end() once the host is `fenced`, so no write of that epoch takes effect any
   // more.
   virtual void on_fence_end() {}
-  // Called for every view, before the other calls. A held host starts no epoch.
-  virtual void on_hold_state(bool /*is_held*/) {}
+  // Called for every view, with or without an epoch, before the other calls.
+  virtual void on_any_view(const ViewPointer& /*view*/) {}
 };
 
 struct ReportedPairs {
@@ -63,6 +63,8 @@ class HostMember {
   virtual ~HostMember() = default;
 
   virtual void set_report(HostReport report) = 0;
+  // For HostMemberOptions::is_join_deferred. It must not follow stop_joining().
+  virtual void start_joining() = 0;
   // The member requests no further epoch, which a process that is stopping would abandon.
   virtual void stop_joining() = 0;
   // Requests the state `stopped`, which skips fence records and journal replay: every write of the
@@ -82,6 +84,7 @@ struct HostMemberOptions {
   // From the view of another pair. The member tries these addresses besides the configured ones.
   std::vector<MonitorEntry> known_monitors;
   MultiplexerTable* multiplexers = nullptr;  // Of `heartbeat_loop`. Pair 0 does not use them.
+  bool is_join_deferred = false;  // Until start_joining(), the member only receives views.
 };
 
 std::unique_ptr<HostMember> create_host_member(const NodeContext& context,

@@ -71,13 +71,20 @@ struct RegionLock {
   RegionRights rights;
 };
 
+// I24: every request recalls the holders, but only a normal one gets a silent holder fenced.
+enum class LockPriority : uint8_t {
+  normal,
+  passive,   // It waits for the holders.
+  optional,  // If a recall stays unanswered, a grant that adds nothing refuses it.
+};
+
 struct LockRequest {
   uint64_t id = 0;
   BlockSet blocks;
   LockMode mode{};
   bool allows_direct = false;
-  BlockMask read_blocks;    // If not empty, a ReadReply with the same `id` follows the grant.
-  bool is_passive = false;  // I24: it calls holders back, but gets none of them fenced.
+  BlockMask read_blocks;  // If not empty, a ReadReply with the same `id` follows the grant.
+  LockPriority priority{};
 };
 
 // The LockRequest with `id`, if it still waits, is no longer passive.

@@ -200,6 +200,18 @@ def test_fence_before_the_restart_loses_the_write_and_spares_the_newer_one(clust
     run_qemu_io(other_host, new_export, "read -P 2 0 4k")
 
 
+def test_drain_does_not_wait_for_a_former_primary(cluster):
+    host = cluster.hosts[0]
+    export, _handle = attach_and_write(host, cluster.create_disk())
+    host.kill_process()
+    cluster.run_cli("host", "fence", host.name)
+    cluster.run_cli("target", "drain", "target-0")  # The primary of the metadata and of the disk.
+    host.start_process()
+    assert "may have lost writes" in open_refused_export(host, export)
+    (event,) = cluster.list_events("crash_drain_failed")
+    assert "its primary has changed" in event["detail"]
+
+
 @pytest.mark.parametrize(
     "damage", ["removed", "copied", "truncated", "flipped", "overwritten", "old_chunks"]
 )

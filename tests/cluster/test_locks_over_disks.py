@@ -10,12 +10,13 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from clients import REQUEST_MAGIC, RawClient
-from harness import MIB, REPOSITORY, wait_until
+from clients import COMMAND_WRITE, REQUEST_MAGIC, RawClient
+from harness import DEFAULT_TIMEOUT, MIB, REPOSITORY, wait_until
 from library import Disk
 from test_client_exits import LIBC, PTRACE_DETACH, PTRACE_O_TRACEEXIT, PTRACE_SEIZE
 
 COMMAND_DISCONNECT = 2
+COMMAND_TRIM = 4
 COMMAND_WRITE_ZEROES = 6
 FLAG_NO_HOLE = 2
 REQUEST_LENGTH = 32 * MIB
@@ -30,6 +31,16 @@ print(flush=True)
 input()
 disk.compare_and_write(0, bytes(1), b"O") if sys.argv[3] == "atomic" else disk.write_bytes(0, b"O")
 """
+
+
+def start_writer(cluster, disk, operation):
+    """Returns a process that has opened `disk`, and starts `operation` after a line of input."""
+    command = [sys.executable, "-c", WRITER, cluster.directory, disk, operation]
+    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests/cluster")}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    writer = subprocess.Popen(command, env=environment, **pipes)
+    assert writer.stdout.readline()
+    return writer
 
 
 def encode_zero_requests(offsets, length=REQUEST_LENGTH):
@@ -63,11 +74,47 @@ def test_unlock_cancels_the_queued_zeroing_of_an_ended_client(unstarted_cluster,
             time.sleep(1)  # The host reads the requests.
             writer.socket.close()
             release = executor.submit(holder.release_lock, lock)
-            assert wait([release], timeout=1).not_done
+            assert wait([release], timeout=1).not_done or not sends_disconnect
         finally:
             other_host.resume_process()
         release.result()
         assert data.read_bytes(offsets[-1], 1) == (b"\0" if sends_disconnect else b"M")
+
+
+@pytest.mark.parametrize("operation", ["write", "first_write", "trim", "extent_trim"])
+def test_unlock_does_not_wait_for_an_unrelated_client(unstarted_cluster, operation):
+    """The ended client's request waits for a paused host that has read its block and the map."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["fence_timeout=1h", "idle_fence_timeout=1h"])
+    host, other_host = cluster.hosts
+    lock_disk, data_disk = (cluster.create_disk(is_shared=True) for _ in range(2))
+    requests = {
+        "write": (COMMAND_WRITE, 0, 4, b"data"),
+        "first_write": (COMMAND_WRITE, MIB, 4, b"data"),
+        "trim": (COMMAND_TRIM, 0, 4096),
+        "extent_trim": (COMMAND_TRIM, 0, MIB),
+    }
+    with (
+        Disk(host, lock_disk) as holder,
+        Disk(other_host, data_disk) as reader,
+        RawClient(host) as writer,
+        ThreadPoolExecutor() as executor,
+    ):
+        lock = holder.acquire_lock(0, 1)
+        writer.open_export(data_disk)
+        with Disk(host, data_disk) as data:
+            data.write_bytes(0, b"M")
+        reader.read_bytes(0, 1)
+        other_host.pause_process()
+        try:
+            writer.send_request(*requests[operation])
+            wait_until(lambda: cluster.get_locks()["waiters"], "the request waits")
+            writer.socket.close()
+            executor.submit(holder.release_lock, lock).result(timeout=DEFAULT_TIMEOUT)
+        finally:
+            other_host.resume_process()
+        with Disk(host, data_disk) as data:  # The open waits for the closed connection.
+            assert data.read_bytes(0, 1) + data.read_bytes(MIB, 1) == b"M\0"
 
 
 @pytest.mark.parametrize("release", ["unlock", "clean_stop"])
@@ -111,17 +158,13 @@ def test_killed_command_changes_no_other_disk_after_the_next_grant(
     cluster.start_cluster(host_count=3, settings=["fence_timeout=1h", "idle_fence_timeout=1h"])
     hosts = cluster.hosts
     lock_disk, data_disk = (cluster.create_disk(is_shared=True) for _ in range(2))
-    command = [sys.executable, "-c", WRITER, cluster.directory, data_disk, operation]
-    environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests/cluster")}
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
     with (
         Disk(hosts[0], lock_disk) as holder,
         Disk(hosts[2], data_disk) as reader,
-        subprocess.Popen(command, env=environment, **pipes) as writer,
+        start_writer(cluster, data_disk, operation) as writer,
         ThreadPoolExecutor() as executor,
     ):
         lock = holder.acquire_lock(0, 1)
-        assert writer.stdout.readline()
         reader.read_bytes(0, 1)
         hosts[2].pause_process()
         try:

@@ -142,3 +142,24 @@ def test_hosts_that_pause_together_are_not_fenced(unstarted_cluster):
             reader.poll(-1)
         assert output.to_bytearray() == b"data"
         assert cluster.list_events("fencing") == []
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_trim_does_not_get_a_paused_reader_of_another_extent_fenced(
+    unstarted_cluster, has_snapshot
+):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["idle_fence_timeout=10min"])
+    (host, reader), disk = cluster.hosts, cluster.create_disk(is_shared=True)
+    if has_snapshot:
+        cluster.run_cli("snapshot", "create", f"{disk}@empty")
+    run_qemu_io(host, disk, "write -P 1 0 2M")
+    with open_disk(host, disk) as trimmer, open_disk(reader, disk) as handle:
+        handle.pread(1, MIB)
+        reader.pause_process()
+        trimmer.trim(MIB, 0)
+        assert trimmer.pread(MIB, 0) == bytes(MIB)
+        time.sleep(PAUSE_DURATION)
+        reader.resume_process()
+        assert handle.pread(2 * MIB, 0) == bytes(MIB) + b"\1" * MIB
+    assert cluster.list_events("fencing") == []

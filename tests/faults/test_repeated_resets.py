@@ -67,3 +67,22 @@ def test_resets_do_not_block_a_write_back(unstarted_cluster, networks):
     assert reset_until_answered(networks, waiter, waiter.aio_pread(output, 0), DEFAULT_TIMEOUT)
     assert output.to_bytearray() == b"\x02" * 256 * KIB
     assert not cluster.list_events("fencing")
+
+
+def test_resets_of_all_hosts_do_not_block_a_waiter(unstarted_cluster, networks):
+    """host-1 writes a block of host-0's read, whose reply takes longer than a connection lasts."""
+    cluster = unstarted_cluster
+    disk = cluster.create_disk(is_shared=True)
+    holder, waiter = (connect_handle(host, disk) for host in cluster.hosts[:2])
+    waiter.pwrite(b"\x01" * 512 * KIB, 0, nbd.CMD_FLAG_FUA)
+    holder.pread(4 * KIB, 0)
+    networks[0].set_conditions(SLOW_LINK)
+    output = nbd.Buffer(512 * KIB)
+    read_cookie = holder.aio_pread(output, 0)
+    holder.poll(1000)
+    data = nbd.Buffer.from_bytearray(bytearray(b"\x01" * 4 * KIB))
+    write_cookie = waiter.aio_pwrite(data, 4 * KIB, flags=nbd.CMD_FLAG_FUA)
+    assert reset_until_answered(networks, waiter, write_cookie, DEFAULT_TIMEOUT)
+    assert reset_until_answered(networks, holder, read_cookie, DEFAULT_TIMEOUT)
+    assert output.to_bytearray() == b"\x01" * 512 * KIB
+    assert not cluster.list_events("fencing")

@@ -2,35 +2,35 @@
 
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from clients import COMMAND_WRITE, RawClient
 from harness import wait_until
 from known_bug import expect_bug, report_bug_if
 from library import Disk
+from test_locks_over_disks import start_writer
 from test_lost_locks import run_orphan_across_restart
 
 
 @expect_bug("K287")
-def test_unlock_does_not_wait_for_an_unrelated_client(unstarted_cluster):
-    """The unrelated client's write waits for a paused host that has read its block."""
+def test_unlock_does_not_wait_for_an_unrelated_atomic_operation(unstarted_cluster):
+    """The unrelated client's atomic operation waits for a paused host that has read its block."""
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["fence_timeout=1h", "idle_fence_timeout=1h"])
     host, other_host = cluster.hosts
     lock_disk, data_disk = (cluster.create_disk(is_shared=True) for _ in range(2))
     with Disk(host, lock_disk) as holder, Disk(other_host, data_disk) as reader:
         lock = holder.acquire_lock(0, 1)
-        with RawClient(host) as writer, ThreadPoolExecutor() as executor:
-            writer.open_export(data_disk)
+        with start_writer(cluster, data_disk, "atomic") as writer, ThreadPoolExecutor() as executor:
             reader.read_bytes(0, 1)
             other_host.pause_process()
             try:
-                writer.send_request(COMMAND_WRITE, 0, 4, b"data")
-                wait_until(lambda: cluster.get_locks()["waiters"], "the write waits")
-                writer.socket.close()
+                writer.stdin.write(b"\n")
+                wait_until(lambda: cluster.get_locks()["waiters"], "the operation waits")
+                writer.kill()
+                writer.wait()
                 release = executor.submit(holder.release_lock, lock)
                 is_blocked = bool(wait([release], timeout=3).not_done)
             finally:
                 other_host.resume_process()
-    report_bug_if(is_blocked, "the unlock waited for the write to another disk")
+    report_bug_if(is_blocked, "the unlock waited for the atomic operation on another disk")
 
 
 @expect_bug("K311")

@@ -1,9 +1,8 @@
-"""Small trims free too few extents, and one that frees an extent awaits other hosts."""
+"""Small trims free too few extents."""
 
 import json
 
-from clients import connect_handle, open_disk, run_qemu_io
-from harness import MIB
+from clients import run_qemu_io
 from known_bug import expect_bug, report_bug_if
 
 
@@ -30,18 +29,3 @@ def test_trims_before_and_after_the_first_write_free_an_extent(unstarted_cluster
     run_qemu_io(cluster.hosts[0], disk, "discard 4k 1020k", "write -P 1 0 4k", "discard 0 4k")
     size = get_allocated_size(cluster, disk)
     report_bug_if(size != 0, f"allocated_size={size} after the whole disk was trimmed")
-
-
-@expect_bug("K56")
-def test_trim_does_not_get_a_paused_reader_of_another_extent_fenced(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(settings=["idle_fence_timeout=10min"])
-    (host, reader), disk = cluster.hosts, cluster.create_disk(is_shared=True)
-    run_qemu_io(host, disk, "write -P 1 0 2M")
-    with open_disk(host, disk) as trimmer:
-        handle = connect_handle(reader, disk)
-        handle.pread(1, MIB)
-        reader.pause_process()
-        trimmer.trim(MIB, 0)
-        reader.resume_process()
-    report_bug_if(cluster.list_events("fencing"), "the paused host was fenced")

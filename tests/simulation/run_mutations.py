@@ -121,8 +121,9 @@ MUTATIONS = (
     Mutation(
         "P8-reused-extents-not-zeroed",
         "src/host/disk/metadata_store.cpp",
-        "tasks.push_back(zero_blocks(geometry.get_address(extent), BlockMask::make_full()));",
-        "static_cast<void>(geometry.get_address(extent));",
+        "tasks.push_back(\n"
+        "        zero_blocks(geometry.get_address(extent), BlockMask::make_full(), cancellation));",
+        "static_cast<void>(geometry.get_address(extent)); static_cast<void>(cancellation);",
         ("P8",),
     ),
     Mutation(

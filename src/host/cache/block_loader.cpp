@@ -1,5 +1,9 @@
 #include "host/cache/block_loader.h"
 
+#include <map>
+
+#include "base/counters.h"
+
 namespace fencevol {
 
 BlockMask BlockLoader::get_missing_blocks(const BlockSet& blocks) const {
@@ -82,10 +86,58 @@ void BlockLoader::handle_reply(const ReadReply& reply) {
   }
 }
 
+// A session repeats each reply from its start, so one that has outlasted a whole session may never
+// arrive. The oldest reads go first, which the primary takes as progress.
 void BlockLoader::resend_reads() {
-  for (const auto& [id, read] : reads_) {
-    sender_.send_message(ReadRequest{id, read.blocks});
+  for (auto& [id, read] : std::exchange(reads_, {})) {
+    if (std::exchange(read.was_resent, true) && read.blocks.mask.count_blocks() > 1) {
+      split_read(id, std::move(read));
+    } else {
+      reads_[id] = std::move(read);
+    }
   }
+  std::map<uint64_t, BlockSet> requests;
+  for (const auto& [id, read] : reads_) {
+    requests[id] = read.blocks;
+  }
+  for (const auto& [id, blocks] : requests) {
+    sender_.send_message(ReadRequest{id, blocks});
+  }
+}
+
+// The caller's pin keeps the blocks constant, so the parts are as atomic as the whole. The first
+// part keeps `id`, by which the primary recognizes a read that never arrives.
+void BlockLoader::split_read(uint64_t id, PendingRead read) {
+  struct SplitRead {
+    PendingRead whole;
+    std::map<uint32_t, Bytes> mapped_blocks;  // By offset.
+    Status status;
+  };
+  increment_counter<"volume.read_split">();
+  const BlockSet blocks = read.blocks;
+  const auto split = std::make_shared<SplitRead>(std::move(read));
+  blocks.mask.for_each_block([&](uint32_t offset) {
+    auto finish_part = [split, offset](const Result<BlockData>& part) {
+      if (!part) {
+        split->status = forward_error(part);
+      } else if (part->mapped.test(offset)) {
+        split->mapped_blocks[offset].assign(part->data.begin(), part->data.end());
+      }
+      split->whole.blocks.mask.reset(offset);
+      if (!split->whole.blocks.mask.is_empty()) {
+        return;
+      }
+      BlockMask mapped;
+      Bytes data;
+      for (const auto& [mapped_offset, bytes] : split->mapped_blocks) {
+        mapped.set(mapped_offset);
+        data.insert(data.end(), bytes.begin(), bytes.end());
+      }
+      split->whole.done(split->status.map([&] { return BlockData{mapped, data}; }));
+    };
+    reads_[reads_.contains(id) ? allocate_request_id() : id] = {
+        BlockSet::make_single(blocks.get_block(offset)), std::move(finish_part)};
+  });
 }
 
 }  // namespace fencevol

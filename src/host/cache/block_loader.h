@@ -43,7 +43,10 @@ class BlockLoader {
   struct PendingRead {
     BlockSet blocks;
     Callback<const Result<BlockData>&> done;
+    bool was_resent = false;
   };
+
+  void split_read(uint64_t id, PendingRead read);
 
   ShardId shard_;
   BlockCache& cache_;

@@ -20,8 +20,8 @@ std::optional<BlockMask> MaskReader::try_get_mapped_blocks(const BlockSet& block
 
 void MaskReader::get_mapped_blocks(const BlockSet& blocks, bool is_passive,
                                    Callback<BlockMask> done) {
-  const PinRequest request{.blocks = blocks, .mode = LockMode::shared, .is_passive = is_passive};
-  locks_.pin(request, [this, blocks, done = std::move(done)](PinResult) mutable {
+  const PinRequest request{.blocks = blocks, .mode = LockMode::shared, .options = {is_passive}};
+  locks_.pin(request, [this, blocks, done = std::move(done)](const PinResult&) mutable {
     if (const std::optional<BlockMask> mask = find_cached_mask(blocks)) {
       locks_.unpin(blocks, LockMode::shared);
       done(*mask);

@@ -16,9 +16,9 @@ void BlockPin::record_in_crash_log() {
 }
 
 void MetadataPins::pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done,
-                             bool is_passive) {
+                             PinOptions options) {
   get_metadata_shard().pin_block(
-      block, mode, is_passive,
+      block, mode, options,
       [this, mode, done = std::move(done)](const Result<CachedBlock*>& pinned) mutable {
         done(pinned.map([&](CachedBlock* cached) {
           return BlockPin(*this, cached->block, mode, cached->buffer.get_data());

@@ -7,6 +7,7 @@
 #include "base/callback.h"
 #include "base/error.h"
 #include "host/cache/write_group.h"
+#include "host/locks/pin_options.h"
 #include "protocol/geometry.h"
 #include "protocol/operations.h"
 
@@ -56,9 +57,9 @@ class BlockPin {
 class MetadataPins {
  public:
   // A block that was never written is all zeros, and the primary replaces one that has no intact
-  // copy by an image that says so. See LockRequest for `is_passive`.
+  // copy by an image that says so.
   void pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done,
-                 bool is_passive = false);
+                 PinOptions options = {});
   // Returns an empty pin unless pin_block() would complete at once.
   BlockPin try_pin_block(BlockIndex block, LockMode mode);
   // Returns what a shared try_pin_block() would, or nothing. The bytes stay current, and locked,

@@ -52,9 +52,10 @@ bool ShardClient::try_write(GroupWrites& group, ExtentIndex extent, uint32_t off
 // A cached write reserves, in this order, dirty budget, space credit and its lock. It holds no lock
 // while it waits for the first two, so neither can delay a callback.
 void ShardClient::write(GroupWrites& group, ExtentIndex extent, uint32_t offset, ByteView data,
-                        Callback<Status> done) {
+                        Callback<Status> done, const Cancellation* cancellation) {
   const ByteRange range{offset, static_cast<uint32_t>(data.size())};
-  WriteOperation write{&group, {extent, range.get_blocks()}, range, data.data(), std::move(done)};
+  WriteOperation write{
+      &group, {extent, range.get_blocks()}, range, data.data(), std::move(done), cancellation};
   const uint32_t block_count = write.blocks.mask.count_blocks();
   if (budget_.try_reserve(block_count, group.get_dirty_count())) {
     take_write_credit(std::move(write));
@@ -92,11 +93,17 @@ void ShardClient::lock_for_write(WriteOperation write) {
     write.done({});
     return;
   }
-  const PinRequest request{write.blocks, LockMode::exclusive, true,
-                           loader_.get_missing_blocks(partial)};
+  const PinRequest request{write.blocks,
+                           LockMode::exclusive,
+                           true,
+                           loader_.get_missing_blocks(partial),
+                           {.cancellation = write.cancellation}};
   locks_.pin(request, [this, write = std::move(write),
-                       carried = request.read_blocks](PinResult result) mutable {
-    if (result.is_direct) {
+                       carried = request.read_blocks](const PinResult& result) mutable {
+    if (!result.status) {
+      cancel_reservation(write.blocks.mask.count_blocks());
+      write.done(result.status);
+    } else if (result.is_direct) {
       cancel_reservation(write.blocks.mask.count_blocks());
       write_direct(std::move(write));
     } else {
@@ -168,14 +175,19 @@ void ShardClient::cancel_reservation(uint64_t block_count) {
 }
 
 // The pin lasts until the commit, so the lock is not released before it (I9).
-void ShardClient::zero(const BlockSet& blocks, Callback<> done) {
-  locks_.pin({blocks, LockMode::exclusive},
-             [this, blocks, done = std::move(done)](PinResult) mutable {
-               pipeline_.zero_blocks(blocks, [this, blocks, done = std::move(done)]() mutable {
-                 locks_.unpin(blocks, LockMode::exclusive);
-                 done();
-               });
-             });
+void ShardClient::zero(const BlockSet& blocks, Callback<> done, const Cancellation* cancellation) {
+  locks_.pin(
+      {.blocks = blocks, .mode = LockMode::exclusive, .options = {.cancellation = cancellation}},
+      [this, blocks, done = std::move(done)](const PinResult& result) mutable {
+        if (!result.status) {
+          done();
+          return;
+        }
+        pipeline_.zero_blocks(blocks, [this, blocks, done = std::move(done)]() mutable {
+          locks_.unpin(blocks, LockMode::exclusive);
+          done();
+        });
+      });
 }
 
 void ShardClient::execute_atomic(ExtentIndex extent, uint32_t offset, AtomicOperation operation,
@@ -198,11 +210,16 @@ void ShardClient::execute_direct(ExtentIndex extent, ByteRange range, DirectOper
                            });
 }
 
-void ShardClient::pin_block(BlockIndex block, LockMode mode, bool is_passive,
+void ShardClient::pin_block(BlockIndex block, LockMode mode, PinOptions options,
                             Callback<Result<CachedBlock*>> done) {
   const BlockSet blocks = BlockSet::make_single(block);
-  const PinRequest request{blocks, mode, false, loader_.get_missing_blocks(blocks), is_passive};
-  locks_.pin(request, [this, block, request, done = std::move(done)](PinResult result) mutable {
+  const PinRequest request{blocks, mode, false, loader_.get_missing_blocks(blocks), options};
+  locks_.pin(request, [this, block, request,
+                       done = std::move(done)](const PinResult& result) mutable {
+    if (!result.status) {
+      done(forward_error(result.status));
+      return;
+    }
     loader_.load_and_pin_blocks(
         request.blocks, {result.read_id, request.read_blocks},
         [this, block, mode = request.mode, done = std::move(done)](const Status& status) mutable {

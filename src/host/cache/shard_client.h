@@ -42,15 +42,15 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
     reader_.verify_stored_blocks(blocks, std::move(done));
   }
   void write(GroupWrites& group, ExtentIndex extent, uint32_t offset, ByteView data,
-             Callback<Status> done);
-  void zero(const BlockSet& blocks, Callback<> done);
+             Callback<Status> done, const Cancellation* cancellation);
+  void zero(const BlockSet& blocks, Callback<> done, const Cancellation* cancellation);
   void execute_atomic(ExtentIndex extent, uint32_t offset, AtomicOperation operation,
                       Callback<Result<uint64_t>> done);
   void execute_direct(ExtentIndex extent, ByteRange range, DirectOperation operation,
                       Callback<Result<Bytes>> done);
 
   // Both pin the lock and the cached block.
-  void pin_block(BlockIndex block, LockMode mode, bool is_passive,
+  void pin_block(BlockIndex block, LockMode mode, PinOptions options,
                  Callback<Result<CachedBlock*>> done);
   CachedBlock* try_pin_block(BlockIndex block, LockMode mode);
   ByteView find_block_bytes(BlockIndex block);
@@ -81,6 +81,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
     ByteRange range;
     const uint8_t* data = nullptr;
     Callback<Status> done;
+    const Cancellation* cancellation = nullptr;
   };
 
   void take_write_credit(WriteOperation write);

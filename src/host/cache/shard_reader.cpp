@@ -42,13 +42,14 @@ void ShardReader::read(ExtentIndex extent, uint32_t offset, MutableByteView outp
     return;
   }
   read->missing = loader_.get_missing_blocks(read->blocks);
-  locks_.pin({read->blocks, LockMode::shared, true, read->missing}, [this, read](PinResult result) {
-    if (result.is_direct) {
-      read_direct(read);
-    } else {
-      read_pinned(read, {result.read_id, read->missing});
-    }
-  });
+  locks_.pin({read->blocks, LockMode::shared, true, read->missing},
+             [this, read](const PinResult& result) {
+               if (result.is_direct) {
+                 read_direct(read);
+               } else {
+                 read_pinned(read, {result.read_id, read->missing});
+               }
+             });
 }
 
 bool ShardReader::prefetch(const BlockSet& blocks, bool may_request_lock) {
@@ -63,8 +64,8 @@ bool ShardReader::prefetch(const BlockSet& blocks, bool may_request_lock) {
   }
   increment_counter<"volume.read_ahead">();
   prefetch_block_count_ += missing.mask.count_blocks();
-  locks_.pin({missing, LockMode::shared, true, missing.mask, true},
-             [this, missing](PinResult result) {
+  locks_.pin({missing, LockMode::shared, true, missing.mask, {.is_passive = true}},
+             [this, missing](const PinResult& result) {
                if (result.is_direct) {
                  prefetch_block_count_ -= missing.mask.count_blocks();
                } else {
@@ -77,7 +78,7 @@ bool ShardReader::prefetch(const BlockSet& blocks, bool may_request_lock) {
 // A direct read would recall this host's lock, and the cache may have the last intact copy.
 void ShardReader::verify_stored_blocks(const BlockSet& blocks, Callback<Status> done) {
   const PinRequest request{blocks, LockMode::shared, true};
-  locks_.pin(request, [this, blocks, done = std::move(done)](PinResult result) mutable {
+  locks_.pin(request, [this, blocks, done = std::move(done)](const PinResult& result) mutable {
     if (result.is_direct) {
       done({});  // No read of these blocks uses the cache.
       return;

@@ -181,15 +181,23 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
   }
 
   void write(WriteGroup& group, ExtentAddress extent, uint32_t offset, ByteView data,
-             Callback<Status> done) override {
+             Callback<Status> done, const Cancellation* cancellation) override {
     auto& sharded = static_cast<ShardedWriteGroup&>(group);
     sharded.disk.record_request(divide_round_up(data.size(), block_size));
     ShardClient& shard = get_shard(extent.shard);
-    shard.write(sharded.get_writes(shard), extent.extent, offset, data, std::move(done));
+    shard.write(sharded.get_writes(shard), extent.extent, offset, data, std::move(done),
+                cancellation);
   }
 
-  void zero(ExtentAddress extent, const BlockMask& blocks, Callback<> done) override {
-    get_shard(extent.shard).zero({extent.extent, blocks}, std::move(done));
+  void zero(ExtentAddress extent, const BlockMask& blocks, Callback<> done,
+            const Cancellation* cancellation) override {
+    get_shard(extent.shard).zero({extent.extent, blocks}, std::move(done), cancellation);
+  }
+
+  void end_cancelled_waits() override {
+    for (const auto& shard : shards_) {
+      shard->get_locks().end_cancelled_waits();
+    }
   }
 
   void execute_atomic(ExtentAddress extent, uint32_t offset, AtomicOperation operation,

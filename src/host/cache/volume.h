@@ -75,7 +75,7 @@ class Volume : public LeaseGate, public AdvisoryLocks, public MetadataPins {
   virtual void verify_stored_blocks(ExtentAddress extent, const BlockMask& blocks,
                                     Callback<Status> done) = 0;
   // Returns those of `blocks` that were written, even with zeros or only in this cache, and have
-  // not been passed to zero() since. A block of DirectReserve may count as either. See LockRequest
+  // not been passed to zero() since. A block of DirectReserve may count as either. See LockPriority
   // for `is_passive`.
   virtual void get_mapped_blocks(ExtentAddress extent, const BlockMask& blocks, bool is_passive,
                                  Callback<BlockMask> done) = 0;
@@ -84,10 +84,14 @@ class Volume : public LeaseGate, public AdvisoryLocks, public MetadataPins {
                                                          const BlockMask& blocks) = 0;
   // Completes when the data is in the cache, or committed.
   virtual void write(WriteGroup& group, ExtentAddress extent, uint32_t offset, ByteView data,
-                     Callback<Status> done) = 0;
+                     Callback<Status> done, const Cancellation* cancellation = nullptr) = 0;
   // Takes the exclusive lock, supersedes dirty blocks, releases the blocks' space in the store and
   // completes at commit. Needs no space credit. The lock stays cached with the zeros.
-  virtual void zero(ExtentAddress extent, const BlockMask& blocks, Callback<> done) = 0;
+  virtual void zero(ExtentAddress extent, const BlockMask& blocks, Callback<> done,
+                    const Cancellation* cancellation = nullptr) = 0;
+  // Soon ends each wait for a lock whose `cancellation` is requested, without an effect. write()
+  // and pin_block() then fail, whereas the caller of zero() checks its `cancellation`.
+  virtual void end_cancelled_waits() = 0;
   // Takes effect exactly once, and completes at commit.
   virtual void execute_atomic(ExtentAddress extent, uint32_t offset, AtomicOperation operation,
                               Callback<Result<uint64_t>> done) = 0;

@@ -169,9 +169,9 @@ class DiskHandle {
   // Makes the range read as zeros. If `deallocate` is set, extents that it covers are freed;
   // otherwise they are allocated.
   virtual void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) = 0;
-  // Makes the running calls of zero() fail early, with any part of their ranges modified. No
-  // further call may follow.
-  virtual void cancel_zeroing() {}
+  // Makes the running calls of zero() fail early, and those of write() instead of waiting for a
+  // lock. Any part of their ranges may be modified. No further call may follow.
+  virtual void cancel_modifications() {}
   // Commits every completed write of every handle of this disk on this host, and their mapping.
   virtual void flush(Callback<Status> done) = 0;
   // Returns consecutive runs from `offset` that cover at least 1 and at most `length` bytes.

@@ -125,8 +125,10 @@ Status MetadataStore::validate_superblock(const VolumeSuperblock& superblock) co
 }
 
 // The image of a lost block does not stay cached, because a target can return with an intact copy.
-Task<Result<BlockPin>> MetadataStore::pin_block(BlockIndex block, LockMode mode) {
-  Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, mode, is_passive_);
+Task<Result<BlockPin>> MetadataStore::pin_block(BlockIndex block, LockMode mode,
+                                                PinOptions options) {
+  options.is_passive |= is_passive_;
+  Result<BlockPin> pin = co_await pin_metadata_block(volume_, block, mode, options);
   if (pin && get_block_state(pin->get_bytes()) == BlockState::lost) {
     transient_locks_->release_lock(block);
   } else if (const BlockKind kind = get_block_kind(block); kind == BlockKind::map) {
@@ -139,8 +141,9 @@ Task<Result<BlockPin>> MetadataStore::pin_block(BlockIndex block, LockMode mode)
   co_return pin;
 }
 
-Task<Result<BlockPin>> MetadataStore::pin_intact_block(BlockIndex block, LockMode mode) {
-  Result<BlockPin> pin = co_await pin_block(block, mode);
+Task<Result<BlockPin>> MetadataStore::pin_intact_block(BlockIndex block, LockMode mode,
+                                                       PinOptions options) {
+  Result<BlockPin> pin = co_await pin_block(block, mode, options);
   if (const Status status = pin.and_then(check_is_intact); !status) {
     co_return forward_error(status);
   }
@@ -187,19 +190,23 @@ Task<Status> MetadataStore::ensure_block_space(const BlockPin& pin) {
                        pin.get_block());
 }
 
-Task<> MetadataStore::zero_extents(std::vector<VolumeExtent> extents) {
+Task<> MetadataStore::zero_extents(std::vector<VolumeExtent> extents,
+                                   const Cancellation& cancellation) {
   const VolumeGeometry geometry = get_geometry();
   std::vector<Task<Status>> tasks;
   tasks.reserve(extents.size());
   for (const VolumeExtent extent : extents) {
-    tasks.push_back(zero_blocks(geometry.get_address(extent), BlockMask::make_full()));
+    tasks.push_back(
+        zero_blocks(geometry.get_address(extent), BlockMask::make_full(), cancellation));
   }
   co_await run_concurrently(std::move(tasks));
 }
 
-Task<Status> MetadataStore::zero_blocks(ExtentAddress extent, BlockMask blocks) {
-  co_await await_callback([&](auto done) { volume_.zero(extent, blocks, std::move(done)); });
-  co_return {};
+Task<Status> MetadataStore::zero_blocks(ExtentAddress extent, BlockMask blocks,
+                                        const Cancellation& cancellation) {
+  co_await await_callback(
+      [&](auto done) { volume_.zero(extent, blocks, std::move(done), &cancellation); });
+  co_return cancellation.check_caller();
 }
 
 void MetadataStore::release_extent_locks(std::span<const VolumeExtent> extents) {

@@ -8,6 +8,7 @@
 #include "host/disk/allocation/transient_locks.h"
 #include "host/disk/repair/block_kind.h"
 #include "host/journal/journal.h"
+#include "runtime/loop/cancellable.h"
 
 namespace fencevol {
 
@@ -80,8 +81,8 @@ class MetadataStore {
   VolumeGeometry get_geometry() const;
 
   // The block may be damaged; see is_block_damaged(). Every read can fail; see is_unavailable().
-  Task<Result<BlockPin>> pin_block(BlockIndex block, LockMode mode);
-  Task<Result<BlockPin>> pin_intact_block(BlockIndex block, LockMode mode);
+  Task<Result<BlockPin>> pin_block(BlockIndex block, LockMode mode, PinOptions options = {});
+  Task<Result<BlockPin>> pin_intact_block(BlockIndex block, LockMode mode, PinOptions options = {});
   // Pins `block` exclusively and, if it is damaged, stores it in that state. No host then changes
   // it or uses another copy of it, cached or stored, until a repair replaces it.
   Task<Result<BlockPin>> freeze_damaged_block(BlockIndex block);
@@ -173,9 +174,12 @@ class MetadataStore {
   // stores have no space for it.
   Task<Status> ensure_block_space(const BlockPin& pin);
 
-  // Completes when the extents read as zeros and take no store space, durably.
-  Task<> zero_extents(std::vector<VolumeExtent> extents);
-  Task<Status> zero_blocks(ExtentAddress extent, BlockMask blocks);
+  // Completes when the extents read as zeros and take no store space, durably. Once
+  // `cancellation` is requested, they may be unchanged; zero_blocks() then fails.
+  Task<> zero_extents(std::vector<VolumeExtent> extents,
+                      const Cancellation& cancellation = no_cancellation);
+  Task<Status> zero_blocks(ExtentAddress extent, BlockMask blocks,
+                           const Cancellation& cancellation = no_cancellation);
   // For extents that are being freed: the host that reserves them next must not wait for this one.
   void release_extent_locks(std::span<const VolumeExtent> extents);
 

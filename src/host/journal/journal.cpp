@@ -335,12 +335,12 @@ void Journal::record_checkpoint(JournalPosition position, uint64_t transaction_c
 }
 
 Task<Result<BlockPin>> pin_metadata_block(Volume& volume, BlockIndex block, LockMode mode,
-                                          bool is_passive) {
+                                          PinOptions options) {
   if (BlockPin pin = volume.try_pin_block(block, mode)) {
     co_return pin;
   }
   co_return co_await await_callback<Result<BlockPin>>(
-      [&](auto done) { volume.pin_block(block, mode, std::move(done), is_passive); });
+      [&](auto done) { volume.pin_block(block, mode, std::move(done), options); });
 }
 
 }  // namespace fencevol

@@ -155,6 +155,6 @@ class Journal {
 
 // Awaitable form of Volume::pin_block().
 Task<Result<BlockPin>> pin_metadata_block(Volume& volume, BlockIndex block, LockMode mode,
-                                          bool is_passive = false);
+                                          PinOptions options = {});
 
 }  // namespace fencevol

@@ -55,6 +55,12 @@ void LockClient::pin(const PinRequest& request, Callback<PinResult> done) {
     done({.is_direct = true});
     return;
   }
+  if (const Cancellation* cancellation = request.options.cancellation) {
+    if (Status status = cancellation->check_caller(); !status) {
+      done({.status = std::move(status)});
+      return;
+    }
+  }
   std::unique_ptr<Extent>& extent = extents_[request.blocks.extent];
   if (!extent) {
     extent = std::make_unique<Extent>();
@@ -63,7 +69,7 @@ void LockClient::pin(const PinRequest& request, Callback<PinResult> done) {
   }
   Activity& activity = get_activity(*extent);
   Waiter& waiter = activity.waiters.emplace_back(Waiter{request, std::move(done)});
-  if (!request.is_passive) {
+  if (!request.options.is_passive && !request.options.is_optional) {
     promote_requests(activity, request.blocks.mask);
   }
   if (!is_queued(activity, activity.awaited, request.blocks.mask, request.mode)) {
@@ -86,10 +92,45 @@ void LockClient::unpin(const BlockSet& blocks, LockMode mode) {
   }
   if (activity.waiters.empty() && activity.recalled.is_empty()) {
     free_if_idle(extent);
-  } else if (!activity.is_processing && !std::exchange(activity.is_scheduled, true)) {
+  } else if (!activity.is_processing) {
+    schedule_extent(extent);
+  }
+}
+
+void LockClient::schedule_extent(Extent& extent) {
+  if (!std::exchange(extent.activity->is_scheduled, true)) {
     scheduled_extents_.push_back(extent.index);
     process_timer_->start_unless_pending(0ns);
   }
+}
+
+void LockClient::end_cancelled_waits() {
+  for (const auto& [index, extent] : extents_) {
+    if (extent->activity && !extent->activity->waiters.empty()) {
+      schedule_extent(*extent);
+    }
+  }
+}
+
+Status LockClient::check_waiter(const Waiter& waiter) {
+  if (waiter.is_refused) {
+    return make_error(ErrorCode::busy, "another host does not release its lock of extent {}",
+                      waiter.request.blocks.extent);
+  }
+  const Cancellation* cancellation = waiter.request.options.cancellation;
+  return cancellation != nullptr ? cancellation->check_caller() : Status{};
+}
+
+// No recall takes a granted upgrade, so only a waiter that is sure to use it may keep one.
+void LockClient::drop_unneeded_upgrades(Activity& activity) {
+  BlockMask needed;
+  for (const Waiter& waiter : activity.waiters) {
+    if (waiter.request.mode == LockMode::exclusive && !waiter.request.allows_direct) {
+      needed |= waiter.request.blocks.mask;
+    }
+  }
+  activity.overdue_upgrades &= needed;
+  activity.granted_upgrades &= needed;
 }
 
 bool LockClient::is_direct(const BlockSet& blocks) const {
@@ -120,12 +161,17 @@ void LockClient::handle_grant(const LockGrant& grant) {
     process_extent(extent->index);
     return;
   }
+  if (grant.added.rights.is_empty()) {
+    for (Waiter& waiter : extent->activity->waiters) {
+      waiter.is_refused |= waiter.request_id == grant.id && waiter.request.options.is_optional;
+    }
+  }
   extent->rights = extent->rights | grant.added.rights;
   extent->grant_time = loop_.get_time();
   extent->activity->granted_upgrades |=
       extent->activity->overdue_upgrades & extent->rights.exclusive;
   extent->activity->overdue_upgrades -= extent->rights.exclusive;
-  if (!extent->is_linked()) {
+  if (!extent->is_linked() && !extent->rights.is_empty()) {
     recency_.push_back(*extent);
     extent->append_index = ++append_count_;
   }
@@ -319,6 +365,14 @@ bool LockClient::run_first_ready_waiter(Extent& extent, uint64_t granted_id) {
   LockRights awaited;
   for (auto waiter = activity.waiters.begin(); waiter != activity.waiters.end(); ++waiter) {
     const PinRequest& request = waiter->request;
+    if (Status status = check_waiter(*waiter); !status) {
+      increment_counter<"lock.wait_abandoned">();
+      Callback<PinResult> done = std::move(waiter->done);
+      activity.waiters.erase(waiter);
+      drop_unneeded_upgrades(activity);
+      done({.status = std::move(status)});
+      return true;
+    }
     const bool is_first = !is_queued(activity, awaited, request.blocks.mask, request.mode);
     const bool is_ready = is_first && is_pinnable(extent, request.blocks, request.mode);
     if (is_ready || (request.allows_direct && is_direct(request.blocks))) {
@@ -362,14 +416,17 @@ void LockClient::request_lock(Extent& extent, Waiter& waiter) {
   waiter.request_id = delegate_.allocate_request_id();
   ++request_count_;
   const bool is_passive =
-      needed.is_passive && std::ranges::all_of(activity.waiters, [&](const Waiter& other) {
-        return other.request.is_passive ||
+      needed.options.is_passive && std::ranges::all_of(activity.waiters, [&](const Waiter& other) {
+        return other.request.options.is_passive || other.request.options.is_optional ||
                !other.request.blocks.mask.intersects(needed.blocks.mask);
       });
+  const LockPriority priority = needed.options.is_optional ? LockPriority::optional
+                                : is_passive               ? LockPriority::passive
+                                                           : LockPriority::normal;
   sender_.send_message(activity.requests.emplace_back(LockRequest{waiter.request_id, needed.blocks,
                                                                   needed.mode, needed.allows_direct,
-                                                                  needed.read_blocks, is_passive}));
-  // Such a waiter leaves the queue only with its pin.
+                                                                  needed.read_blocks, priority}));
+  // Such a waiter leaves the queue only with its pin, or with an error.
   if (needed.mode == LockMode::exclusive && !needed.allows_direct &&
       needed.blocks.mask.count_blocks() == 1 &&
       (!options_.has_widened_grants || extent.rights.shared.contains(needed.blocks.mask))) {
@@ -380,7 +437,8 @@ void LockClient::request_lock(Extent& extent, Waiter& waiter) {
 
 void LockClient::promote_requests(Activity& activity, const BlockMask& blocks) {
   for (LockRequest& request : activity.requests) {
-    if (request.blocks.mask.intersects(blocks) && std::exchange(request.is_passive, false)) {
+    if (request.blocks.mask.intersects(blocks) && request.priority == LockPriority::passive) {
+      request.priority = LockPriority::normal;
       sender_.send_message(PromoteLockRequest{request.blocks.extent, request.id});
     }
   }

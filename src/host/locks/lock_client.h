@@ -16,6 +16,7 @@
 #include <list>
 #include <memory>
 
+#include "host/locks/pin_options.h"
 #include "protocol/shard_messages.h"
 #include "runtime/loop/event_loop.h"
 
@@ -25,13 +26,14 @@ struct PinRequest {
   BlockSet blocks;
   LockMode mode{};
   bool allows_direct = false;
-  BlockMask read_blocks;    // The blocks whose data a grant should carry.
-  bool is_passive = false;  // As LockRequest::is_passive, while no other kind of pin waits with it.
+  BlockMask read_blocks;  // The blocks whose data a grant should carry.
+  PinOptions options;
 };
 
 struct PinResult {
   bool is_direct = false;  // Nothing is pinned: the caller sends a direct operation instead.
   uint64_t read_id = 0;    // If nonzero, a ReadReply with this id and `read_blocks` follows.
+  Status status;           // Nothing is pinned after a refusal or a cancellation; see PinOptions.
 };
 
 struct LockClientOptions {
@@ -71,6 +73,8 @@ class LockClient {
   void pin(const PinRequest& request, Callback<PinResult> done);
   // Runs no callback: waiters and recalls continue at the loop's next batching point.
   void unpin(const BlockSet& blocks, LockMode mode);
+  // As Volume::end_cancelled_waits().
+  void end_cancelled_waits();
 
   // Whether pin() would report direct mode, as far as the host knows.
   bool is_direct(const BlockSet& blocks) const;
@@ -105,6 +109,7 @@ class LockClient {
     PinRequest request;
     Callback<PinResult> done;
     uint64_t request_id = 0;  // Of the LockRequest that was sent for this waiter.
+    bool is_refused = false;
   };
 
   // The state of an extent that is in use or in transition. Pooled; all zeros when idle.
@@ -159,6 +164,9 @@ class LockClient {
 
   void process_extent(ExtentIndex index, uint64_t granted_id = 0);
   bool run_first_ready_waiter(Extent& extent, uint64_t granted_id);
+  static Status check_waiter(const Waiter& waiter);
+  static void drop_unneeded_upgrades(Activity& activity);
+  void schedule_extent(Extent& extent);
   void request_lock(Extent& extent, Waiter& waiter);
   void promote_requests(Activity& activity, const BlockMask& blocks);
   void mark_overdue_upgrades();

@@ -426,7 +426,7 @@ void Transmission::run_barrier(bool is_same_disk, Callback<> done) {
   }
   // The protocol requires that the requests before a DISC are executed, even without their replies.
   if (is_aborted_ && !has_received_disconnect_ && has_running_modification()) {
-    disk_->cancel_zeroing();
+    disk_->cancel_modifications();
   }
   if (is_same_disk) {
     wait_for_submission(std::move(done));

@@ -22,15 +22,17 @@ PairClient::PairClient(const NodeContext& context, nbd::PairServer& server, Dele
                     : fmt::format("pair {}: {}", get_index(), context.node.name)),
       report_timer_(context.loop.create_timer([this] { publish_report(); })) {
   server_.set_use_handler([this] { join_pair(); });
-  tasks_.spawn(drain_crash_log(context),
+  tasks_.spawn(drain_crash_log(context, drain_view_),
                [this](std::optional<HostEpoch> epoch) { finish_crash_drain(epoch); });
 }
 
 void PairClient::finish_crash_drain(std::optional<HostEpoch> drained_epoch) {
   is_draining_ = false;
   server_.get_registry().finish_crash_recovery(drained_epoch);
-  if (has_deferred_join_) {
-    join_pair();
+  drain_view_.reset();
+  if (member_ && !is_stopping_ && !is_leaving_) {
+    last_use_time_ = context_.loop.get_time();
+    member_->start_joining();
   }
 }
 
@@ -46,14 +48,15 @@ void PairClient::join_pair() {
     return;
   }
   last_use_time_ = context_.loop.get_time();
-  has_deferred_join_ = is_draining_;
-  if (!member_ && !is_stopping_ && !is_draining_) {
-    member_ = create_host_member(context_, *this, delegate_.get_member_options());
+  if (!member_ && !is_stopping_) {
+    HostMemberOptions options = delegate_.get_member_options();
+    options.is_join_deferred = is_draining_;
+    member_ = create_host_member(context_, *this, options);
   }
 }
 
 void PairClient::leave_if_idle(Duration idle_timeout) {
-  if (!member_ || is_leaving_ || is_stopping_) {
+  if (!member_ || is_leaving_ || is_stopping_ || is_draining_) {
     return;
   }
   const TimePoint now = context_.loop.get_time();
@@ -169,6 +172,11 @@ void PairClient::on_epoch_end() {
   } else {
     close_volume();
   }
+}
+
+void PairClient::on_any_view(const ViewPointer& view) {
+  drain_view_ = is_draining_ ? view : nullptr;
+  on_hold_state(view->is_host_held(context_.node.name));
 }
 
 void PairClient::on_hold_state(bool is_held) {

@@ -59,7 +59,8 @@ class PairClient final : private HostMemberObserver {
   void on_view(ViewPointer view) override;
   void on_epoch_end() override;
   void on_fence_end() override { server_.on_fence_end(); }
-  void on_hold_state(bool is_held) override;
+  void on_any_view(const ViewPointer& view) override;
+  void on_hold_state(bool is_held);
 
   void finish_crash_drain(std::optional<HostEpoch> drained_epoch);
   void destroy_epoch();
@@ -81,7 +82,7 @@ class PairClient final : private HostMemberObserver {
   uint64_t request_count_ = 0;
   double request_rate_ = 0;
   bool is_draining_ = true;
-  bool has_deferred_join_ = false;
+  ViewPointer drain_view_;  // The newest view, while `is_draining_`.
   bool is_held_ = false;
   bool is_leaving_ = false;
   bool is_stopping_ = false;

@@ -62,6 +62,9 @@ void HostDelays::record_silences() {
       silent_hosts.push_back(index);
     }
     if (evidence_.hosts[index].presence.silence < get_min_delay()) {
+      if (timers.silence >= get_min_delay()) {
+        timers.recovery_time = evidence_.now;
+      }
       timers.ended_silences.record_sample(std::exchange(timers.silence, {}), evidence_.now);
     } else {
       timers.silence = std::max(timers.silence, silence);

@@ -9,6 +9,7 @@ namespace {
 
 // Shared requests pass a waiter whose recall has been unanswered for this long.
 constexpr Duration slow_holder_timeout = 20ms;
+constexpr Duration optional_request_timeout = 1s;
 constexpr size_t free_slice_region_count = 256;
 constexpr Duration free_slice_interval = 500us;
 
@@ -52,7 +53,9 @@ void LockMaster::request_lock(HostId host, const LockRequest& request) {
 void LockMaster::promote_request(HostId host, const PromoteLockRequest& promotion) {
   if (const auto found = queues_.find(promotion.extent); found != queues_.end()) {
     for (Waiter& waiter : found->second.waiters) {
-      waiter.request.is_passive &= waiter.host != host || waiter.request.id != promotion.id;
+      if (waiter.host == host && waiter.request.id == promotion.id) {
+        waiter.request.priority = LockPriority::normal;
+      }
     }
   }
 }
@@ -123,14 +126,22 @@ void LockMaster::for_each_blocker(BlockerVisitor visit) const {
       continue;
     }
     std::map<HostId, BlockMask> requested_blocks;
+    BlockMask exclusive_blocks;
     for (const Waiter& waiter : queue.waiters) {
-      if (!waiter.request.is_passive) {
-        requested_blocks[waiter.host] |= waiter.request.blocks.mask;
+      const LockRequest& request = waiter.request;
+      if (request.priority != LockPriority::optional && request.mode == LockMode::exclusive) {
+        exclusive_blocks |= request.blocks.mask;
+      }
+      if (request.priority == LockPriority::normal) {
+        requested_blocks[waiter.host] |= request.blocks.mask;
       }
     }
     for (const PendingRecall& recall : queue.recalls) {
+      // A reader waits for another reader only behind a writer.
+      const BlockMask blocking =
+          recall.rights.exclusive | (recall.rights.shared & exclusive_blocks);
       for (const auto& [host, blocks] : requested_blocks) {
-        if (recall.rights.get_readable().intersects(blocks)) {
+        if (blocking.intersects(blocks)) {
           visit(host, recall.host);
         }
       }
@@ -192,7 +203,8 @@ void LockMaster::process_queue(ExtentIndex extent) {
     const auto waiter = next++;
     const LockRequest& request = waiter->request;
     const bool is_first = !awaited.get_conflicting(request.mode).intersects(request.blocks.mask);
-    if (redirect_waiter(*waiter) || (is_first && serve_waiter(*waiter, &queue))) {
+    if (redirect_waiter(*waiter) || (is_first && serve_waiter(*waiter, &queue)) ||
+        refuse_waiter(*waiter, queue)) {
       queue.waiters.erase(waiter);
       continue;
     }
@@ -203,7 +215,10 @@ void LockMaster::process_queue(ExtentIndex extent) {
       recall_conflicting_rights(*waiter, queue);
       // After the recalls, so that none of their send times exceeds it.
       waiter->recall_time = std::min(waiter->recall_time, loop_.get_time());
-    } else if (request.mode == LockMode::shared && !queue.recalls.empty()) {
+    }
+    if ((request.priority == LockPriority::optional ||
+         (!is_first && request.mode == LockMode::shared)) &&
+        !queue.recalls.empty()) {
       slow_holder_timer_->start_unless_pending(slow_holder_timeout);
     }
     awaited.add_blocks(request.blocks.mask,
@@ -231,6 +246,22 @@ bool LockMaster::redirect_waiter(const Waiter& waiter) {
     return false;
   }
   sender_.send_message(waiter.host, LockGrant{request.id, {request.blocks.extent}, direct_blocks});
+  return true;
+}
+
+// I24: the recalls stay pending, so a later optional request is refused at once.
+bool LockMaster::refuse_waiter(const Waiter& waiter, const Queue& queue) {
+  const LockRequest& request = waiter.request;
+  const auto is_overdue = [&](const PendingRecall& recall) {
+    return recall.rights.get_readable().intersects(request.blocks.mask) &&
+           loop_.get_time() - recall.send_time >= optional_request_timeout;
+  };
+  if (request.priority != LockPriority::optional ||
+      std::ranges::none_of(queue.recalls, is_overdue)) {
+    return false;
+  }
+  increment_counter<"lock.optional_request_refused">();
+  sender_.send_message(waiter.host, LockGrant{request.id, {request.blocks.extent}});
   return true;
 }
 

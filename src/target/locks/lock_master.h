@@ -99,6 +99,7 @@ class LockMaster {
   void process_queue(ExtentIndex extent);
   void process_all_queues();
   bool redirect_waiter(const Waiter& waiter);
+  bool refuse_waiter(const Waiter& waiter, const Queue& queue);
   bool serve_waiter(Waiter& waiter, const Queue* queue);
   void recall_conflicting_rights(const Waiter& waiter, Queue& queue);
   bool is_blocked_by_slow_holder(const Waiter& waiter, const Queue& queue) const;

@@ -388,7 +388,8 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
 
   Status request_lock(HostId host, const LockRequest& request) {
     if (request.blocks.mask.is_empty() || request.blocks.extent >= max_extent_count ||
-        request.mode > LockMode::exclusive || !request.blocks.mask.contains(request.read_blocks)) {
+        request.mode > LockMode::exclusive || request.priority > LockPriority::optional ||
+        !request.blocks.mask.contains(request.read_blocks)) {
       return make_error(ErrorCode::protocol_violation, "lock request {} of host {} is malformed",
                         request.id, host);
     }

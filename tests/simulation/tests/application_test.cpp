@@ -49,6 +49,16 @@ class ApplicationScenario : public Scenario {
     return run_in_process(client, client.run_request(header, std::move(payload)));
   }
 
+  // Returns the lock's cookie.
+  uint64_t send_lock_request(ApplicationClient& client) {
+    std::optional<uint64_t> cookie;
+    client.get_loop().post([&] {
+      cookie = client.send_request({.command = nbd::command_lock}, Bytes{0, 0, 0, 0, 0, 0, 0, 1});
+    });
+    EXPECT_TRUE(simulator.run_until([&] { return client.has_promise(); }, 60s));
+    return cookie.value();
+  }
+
   ApplicationReply lock_first_byte(ApplicationClient& client) {
     return run_command(client, {.command = nbd::command_lock}, {0, 0, 0, 0, 0, 0, 0, 1});
   }
@@ -87,6 +97,36 @@ TEST_F(ApplicationScenario, FenceByCommandWaitsForThePromise) {
       [](const auto&) {});
   EXPECT_NE(lock_first_byte(waiter).value, 0);
   EXPECT_FALSE(holder.has_promise());
+}
+
+TEST_F(ApplicationScenario, UnlockCancelsTheWaitsOfAnEndedClientForASilentHost) {
+  ApplicationClient& holder = open_application(0);
+  disk = simulator.run_task(cluster.create_disk(0, gibibyte, 10s));
+  Client& writer = open_client(0);
+  Client& reader = open_client(1);
+  const CellValue value = save_blocks(writer, 0, 2);
+  send_request(reader, OperationKind::read, CellRange::make_blocks(0, 2));
+  const uint64_t cookie = send_lock_request(holder);
+  simulator.run_for(100ms);
+
+  get_host(1).process->pause_process();
+  send_request(writer, OperationKind::write, CellRange::make_blocks(0));
+  send_request(writer, OperationKind::trim, CellRange::make_blocks(1));
+  send_request(writer, OperationKind::write, CellRange::make_blocks(blocks_per_extent));
+  simulator.run_for(100ms);
+  writer.get_process().kill_process();
+  const Duration start_time = simulator.get_time();
+  EXPECT_EQ(run_command(holder, {.command = nbd::command_unlock, .offset = cookie}, {}).error, 0);
+  EXPECT_LT(simulator.get_time() - start_time, 100ms);
+
+  get_host(1).process->resume_process();
+  simulator.run_for(1s);
+  EXPECT_EQ(read_block(reader, 0), value);
+  EXPECT_EQ(read_block(reader, 1), value);
+  // The grants that nobody has used are released again.
+  save_blocks(reader, 0);
+  save_blocks(reader, blocks_per_extent);
+  EXPECT_EQ(count_fences(), 0);
 }
 
 TEST_F(ApplicationScenario, CleanStopWaitsForThePromise) {

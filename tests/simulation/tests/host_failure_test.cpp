@@ -102,6 +102,53 @@ TEST_F(HostFailure, S3TargetsRejectAFencedHostThatStillTrustsItsLease) {
   network.heal_all_links();
 }
 
+TEST_F(HostFailure, TrimsDoNotGetAPausedReaderOfAnotherExtentFenced) {
+  Client& trimmer = open_client(0);
+  Client& reader = open_client(1);
+  save_blocks(trimmer, 0, 3 * blocks_per_extent);
+  const CellValue value = read_block(reader, 2 * blocks_per_extent);
+  simulator.run_for(2s);
+  get_host(1).process->pause_process();
+  simulator.run_for(2s);
+
+  const PendingRequest trim =
+      send_request(trimmer, OperationKind::trim, CellRange::make_blocks(0, blocks_per_extent));
+  // A new reader of the map passes the trim's request.
+  EXPECT_EQ(read_block(open_client(2), 2 * blocks_per_extent), value);
+  EXPECT_FALSE(trim->has_value());
+  simulator.run_for(1100ms);
+  ASSERT_EQ(*trim, Outcome::success);
+  for (const uint64_t half : {2, 3}) {
+    const uint64_t count = blocks_per_extent / 2;
+    const PendingRequest part =
+        send_request(trimmer, OperationKind::trim, CellRange::make_blocks(half * count, count));
+    simulator.run_for(100ms);
+    ASSERT_EQ(*part, Outcome::success);
+  }
+  simulator.run_for(3s);
+  EXPECT_EQ(count_fences(), 0);
+
+  get_host(1).process->resume_process();
+  EXPECT_NE(read_block(reader, 0), value);
+  EXPECT_NE(read_block(reader, blocks_per_extent), value);
+  save_blocks(reader, 3 * blocks_per_extent);
+}
+
+TEST_F(HostFailure, ATrimOfBlocksThatAPausedHostHasCachedWaitsForItsFence) {
+  Client& trimmer = open_client(0);
+  save_blocks(trimmer, 0);
+  read_block(open_client(1), 0);
+  simulator.run_for(2s);
+  allow_fence(1);
+  get_host(1).process->pause_process();
+  const PendingRequest trim =
+      send_request(trimmer, OperationKind::trim, CellRange::make_blocks(0, blocks_per_extent));
+  simulator.run_for(2s);
+  EXPECT_EQ(*trim, Outcome::success);
+  EXPECT_EQ(count_fences(), 1);
+  get_host(1).process->resume_process();
+}
+
 TEST_F(HostFailure, RestartQuickerThanAnyTimeoutMakesClientsStale) {
   Client& client = open_client(0);
   write_blocks(client, 0);

@@ -1,4 +1,3 @@
-#include "known_bugs/known_bug.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -8,6 +7,7 @@ class RepeatedResets : public Scenario {
  protected:
   RepeatedResets() {
     network.get_options().min_buffer_size = network.get_options().max_buffer_size = 8 * kibibyte;
+    network.get_options().split_probability = 0;  // Small segments ignore the rate of a link.
   }
 
   // A write of 64 blocks takes 4 s at 64 KiB/s. Zero removes the limit.
@@ -34,16 +34,29 @@ class RepeatedResets : public Scenario {
     return value;
   }
 
-  // Resets the connections between `hosts` and reset_targets once a second, for at most `timeout`.
+  // The same, but later sessions carry less than one block, so that splitting is of no use.
+  CellValue start_stalled_read(Client& holder, Client& waiter) {
+    const CellValue value = start_slow_read(holder, waiter);
+    network.get_options().min_buffer_size = network.get_options().max_buffer_size = 2 * kibibyte;
+    reset_interval = 40ms;
+    return value;
+  }
+
+  // Resets the connections between `hosts` and reset_targets repeatedly, for at most `timeout`.
   void reset_until_answered(const std::vector<size_t>& hosts, const PendingRequest& request,
                             Duration timeout) {
-    for (Duration elapsed{}; elapsed < timeout && !request->has_value(); elapsed += 1s) {
+    for (Duration elapsed{}; elapsed < timeout && !request->has_value();
+         elapsed += reset_interval) {
       for (const size_t host : hosts) {
         for (const ClusterNode* target : reset_targets) {
+          if (target == rarely_reset_target && elapsed % 1s != 0s) {
+            continue;
+          }
           network.reset_connections(get_host(host).machine, target->machine);
+          network.get_link(target->machine, get_host(host).machine).busy_until = {};
         }
       }
-      simulator.run_for(1s);
+      simulator.run_for(reset_interval);
     }
   }
 
@@ -52,7 +65,7 @@ class RepeatedResets : public Scenario {
   PendingRequest start_write_behind_map_lock() {
     Client& holder = open_client(0);
     Client& waiter = open_client(1);
-    start_slow_read(holder, waiter);
+    start_stalled_read(holder, waiter);
     return send_request(waiter, OperationKind::write, CellRange::make_blocks(blocks_per_extent));
   }
 
@@ -69,12 +82,14 @@ class RepeatedResets : public Scenario {
   }
 
   std::vector<ClusterNode*> reset_targets = cluster.get_nodes(Role::target);
+  Duration reset_interval = 1s;
+  const ClusterNode* rarely_reset_target = nullptr;  // It is reset only once a second.
 };
 
 TEST_F(RepeatedResets, HolderIsFencedAndItsWaiterServed) {
   Client& holder = open_client(0);
   Client& waiter = open_client(1);
-  const CellValue saved_value = start_slow_read(holder, waiter);
+  const CellValue saved_value = start_stalled_read(holder, waiter);
   const PendingRequest write =
       send_request(waiter, OperationKind::write, CellRange::make_blocks(0));
   reset_until_answered({0}, write, 15s);
@@ -97,13 +112,15 @@ TEST_F(RepeatedResets, HolderIsFencedForAWaiterOnAnotherTarget) {
 
 // The reclaims on the metadata shard count as progress for another stall_timeout.
 TEST_F(RepeatedResets, HolderIsFencedForAWaiterOnAnotherShardThatIsResetToo) {
+  disk = simulator.run_task(cluster.create_disk(0, gibibyte, 10s));
+  rarely_reset_target = &get_target(0);
   expect_map_lock_holder_fenced_after(30s);
 }
 
 TEST_F(RepeatedResets, OfAllHostsFenceNobody) {
   Client& holder = open_client(0);
   Client& waiter = open_client(1);
-  const CellValue value = start_slow_read(holder, waiter);
+  const CellValue value = start_stalled_read(holder, waiter);
   const PendingRequest write =
       send_request(waiter, OperationKind::write, CellRange::make_blocks(0));
   reset_until_answered({0, 1, 2}, write, 60s);
@@ -122,11 +139,24 @@ TEST_F(RepeatedResets, OfAllHostsDoNotBlockAWaiterBehindARead) {
   const PendingRequest write =
       send_request(waiter, OperationKind::write, CellRange::make_blocks(0));
   reset_until_answered({0, 1, 2}, write, 12s);
-  const bool is_answered = write->has_value();
+  EXPECT_TRUE(write->has_value());
   limit_download(0, 0);
   EXPECT_EQ(wait_for_answer(write), Outcome::success);
   EXPECT_EQ(count_fences(), 0);
-  expect_bug("K55", !is_answered, "the write waits as long as the resets last");
+}
+
+TEST_F(RepeatedResets, OfAHolderWithALargeReadFenceNobody) {
+  Client& holder = open_client(0);
+  Client& waiter = open_client(1);
+  start_slow_read(holder, waiter);
+  const size_t read_index = history.operations.size() - 1;
+  const PendingRequest write =
+      send_request(waiter, OperationKind::write, CellRange::make_blocks(0));
+  reset_until_answered({0}, write, 8s);
+  EXPECT_EQ(*write, Outcome::success);
+  EXPECT_EQ(history.operations[read_index].outcome, Outcome::success);
+  EXPECT_EQ(count_fences(), 0);
+  limit_download(0, 0);
 }
 
 TEST_F(RepeatedResets, OfAllHostsDoNotBlockAWriteBack) {

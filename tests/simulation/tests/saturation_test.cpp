@@ -168,6 +168,28 @@ TEST_F(Saturation, AHostWhoseLinkKeepsRecoveringIsNotFenced) {
   EXPECT_EQ(count_fences(), 0);
 }
 
+TEST_F(Saturation, AHostThatHasLostHeartbeatsIsNotFencedForALackOfProgress) {
+  isolate_hosts({0});
+  simulator.run_for(500ms);
+  network.heal_all_links();
+  simulator.run_for(3s);
+  cut_from_targets(0);
+  const PendingRequest read = read_block_of(0);
+  simulator.run_for(5s);
+  network.heal_all_links();
+  EXPECT_EQ(wait_for_answer(read), Outcome::success);
+  EXPECT_EQ(count_fences(), 0);
+}
+
+TEST_F(Saturation, AHostThatDiesAfterItsLinkHasRecoveredIsFencedAfterTheFenceTimeout) {
+  isolate_hosts({0});
+  simulator.run_for(1200ms);
+  network.heal_all_links();
+  simulator.run_for(3s);
+  isolate_hosts({0});
+  expect_fence_within(2s);
+}
+
 TEST_F(Saturation, AHostWhoseLinkNoLongerRecoversIsFencedAfterTheStallTimeout) {
   cut_from_targets(0);
   simulator.run_for(1200ms);

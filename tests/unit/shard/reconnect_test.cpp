@@ -13,6 +13,7 @@ class Reconnect : public ShardFixture {
  protected:
   Reconnect() {
     network.get_options().min_buffer_size = network.get_options().max_buffer_size = 8 * kibibyte;
+    network.get_options().split_probability = 0;  // Small segments ignore the rate of a link.
     start_cluster({.dirty_timeout = 1h});
     simulator.run_for(2s);
   }
@@ -26,9 +27,15 @@ class Reconnect : public ShardFixture {
         slow_bytes_per_second;
   }
 
-  void limit_download() {
+  void limit_download(uint64_t bytes_per_second) {
     network.get_link(target->get_machine(), get_host_machine(0)).conditions.bytes_per_second =
-        4 * slow_bytes_per_second;
+        bytes_per_second;
+  }
+
+  // Later sessions of 500 ms carry less than one block, so that splitting a read is of no use.
+  void starve_download() {
+    network.get_options().min_buffer_size = network.get_options().max_buffer_size = 2 * kibibyte;
+    limit_download(6 * kibibyte);
   }
 
   auto start_metadata_access(size_t host, BlockIndex block, LockMode mode) {
@@ -62,7 +69,7 @@ class Reconnect : public ShardFixture {
     for (BlockIndex block = 0; block < large_size / block_size; ++block) {
       get_data_log().get_blocks()[block] = Bytes(block_size, 1);
     }
-    limit_download();
+    limit_download(4 * slow_bytes_per_second);
     Bytes& output = buffers.emplace_back(large_size);
     auto read =
         start_operation<Status>([&](auto done) { hosts[0].volume->read(extent, 0, output, done); });
@@ -91,6 +98,7 @@ class Reconnect : public ShardFixture {
 
   void reset_host(size_t host) {
     network.reset_connections(get_host_machine(host), target->get_machine());
+    network.get_link(target->get_machine(), get_host_machine(host)).busy_until = {};
   }
 
   std::optional<Duration> repeat_resets(Duration interval, Duration duration,
@@ -135,14 +143,14 @@ TEST_F(Reconnect, LessFrequentResetsAreReportedAfterEightSessions) {
 TEST_F(Reconnect, AHolderWhoseReadReplyNeverArrivesIsReported) {
   start_slow_read();
   const auto write = start_write(1, 0, Bytes(block_size, 2));
+  starve_download();
   expect_holder_reported(data_shard, 500ms, 18s);
   EXPECT_FALSE(write->has_value()) << "host 0 did not hold the lock";
 }
 
 TEST_F(Reconnect, AHostKeepsItsSessionWhileOneReplyArrivesFor16Seconds) {
   const auto read = start_slow_read();
-  network.get_link(target->get_machine(), get_host_machine(0)).conditions.bytes_per_second =
-      large_size / 16;
+  limit_download(large_size / 16);
   expect_completion_without_report(read);
 }
 
@@ -181,6 +189,25 @@ TEST_F(Reconnect, ADataWriteIsSplitUntilItFitsIntoASession) {
   ASSERT_TRUE(write->has_value() && flush->has_value());
   data.back() = 0;
   EXPECT_EQ(read_bytes(2, 0, large_size), data);
+}
+
+TEST_F(Reconnect, AReadIsSplitIntoItsBlocks) {
+  Bytes data(large_size);
+  for (BlockIndex block = 0; block < large_size / block_size; ++block) {
+    if (block % 5 != 0) {
+      get_data_log().get_blocks()[block] = Bytes(block_size, block);
+      std::fill_n(&data[block * block_size], block_size, block);
+    }
+  }
+  limit_download(slow_bytes_per_second);
+  Bytes output(large_size, 0xff);
+  const auto read =
+      start_operation<Status>([&](auto done) { hosts[0].volume->read(extent, 0, output, done); });
+  simulator.run_for(200ms);
+  const auto write = start_write(1, 0, Bytes(block_size, 2));
+  EXPECT_FALSE(repeat_resets(1s, 10s));
+  ASSERT_TRUE(read->has_value() && **read && write->has_value());
+  EXPECT_EQ(output, data);
 }
 
 TEST_F(Reconnect, ThePartsOfAWriteThatHasTakenEffectAreDuplicates) {
@@ -270,8 +297,10 @@ TEST_F(Reconnect, AStalledWriteThatNobodyWaitsForHasNoLaterEffect) {
 // The primary cannot observe that the last reply has arrived.
 TEST_F(Reconnect, AStalledReadThatNobodyWaitsForHasNoLaterEffect) {
   const auto read = start_slow_read();
+  starve_download();
   EXPECT_FALSE(repeat_resets(500ms, 60s));
   EXPECT_FALSE(read->has_value());
+  limit_download(4 * slow_bytes_per_second);
   expect_completion_without_report(read);
   ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
   get_data_log().hold_commits(true);

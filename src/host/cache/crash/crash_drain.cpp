@@ -25,6 +25,7 @@ constexpr uint64_t first_drain_number = uint64_t{1} << 62;
 constexpr size_t max_write_block_count = 64;
 constexpr size_t max_uncommitted_write_count = 32;
 constexpr Duration progress_timeout = 5s;
+constexpr Duration view_poll_interval = 20ms;
 
 struct LoggedBlock {
   const Entry* entry = nullptr;
@@ -72,7 +73,7 @@ std::vector<LoggedWrite> plan_writes(const ShardRecord& record, std::vector<Logg
 class ShardDrain {
  public:
   ShardDrain(const NodeContext& context, const Head& head, ShardId shard, const ShardRecord& record,
-             std::vector<LoggedWrite> writes)
+             std::vector<LoggedWrite> writes, const ViewPointer& view)
       : context_(context),
         head_(head),
         shard_(shard),
@@ -80,7 +81,9 @@ class ShardDrain {
         writes_(std::move(writes)),
         timer_(context.loop.create_timer([this] {
           finish_drain(make_error(ErrorCode::timeout, "no commit for {} s", progress_timeout / 1s));
-        })) {}
+        })),
+        view_(view),
+        view_timer_(context.loop.create_timer([this] { check_view(); })) {}
 
   Task<Status> commit_writes() {
     Status status = make_error(ErrorCode::unavailable, "it had no primary");
@@ -91,9 +94,20 @@ class ShardDrain {
   }
 
  private:
+  // A former primary is dead, or keeps the connection as a standby, so it never answers.
+  void check_view() {
+    if (view_ && to_integer(shard_) < view_->shards.size() &&
+        view_->get_shard(shard_).epoch > record_.epoch) {
+      finish_drain(make_error(ErrorCode::unavailable, "its primary has changed"));
+    } else {
+      view_timer_->start(view_poll_interval);
+    }
+  }
+
   void connect(Callback<Status> done) {
     done_ = std::move(done);
     timer_->start(progress_timeout);
+    view_timer_->start(view_poll_interval);
     const std::string address(record_.address.data(), record_.address_length);
     connection_ = std::make_unique<Connection<PrimaryMessage, HostMessage>>(
         context_.loop.connect({address, get_shard_channel(shard_)}),
@@ -159,6 +173,7 @@ class ShardDrain {
 
   void finish_drain(Status status) {
     timer_->cancel();
+    view_timer_->cancel();
     connection_.reset();
     std::exchange(done_, nullptr)(std::move(status));
   }
@@ -172,6 +187,8 @@ class ShardDrain {
   size_t committed_count_ = 0;
   Callback<Status> done_;
   const std::unique_ptr<Timer> timer_;
+  const ViewPointer& view_;
+  const std::unique_ptr<Timer> view_timer_;
   std::unique_ptr<Connection<PrimaryMessage, HostMessage>> connection_;
 };
 
@@ -211,7 +228,8 @@ Result<std::vector<std::vector<LoggedBlock>>> read_chunks(const NodeContext& con
 }
 
 // Returns the number of entries.
-Task<Result<size_t>> commit_entries(const NodeContext& context, const MappedFile& file) {
+Task<Result<size_t>> commit_entries(const NodeContext& context, const MappedFile& file,
+                                    const ViewPointer& view) {
   Head& head = crash_log::get_head(file);
   std::vector<Chunk> chunks;
   auto blocks = read_chunks(context, head, chunks);
@@ -226,7 +244,7 @@ Task<Result<size_t>> commit_entries(const NodeContext& context, const MappedFile
     const ShardRecord& record = crash_log::get_shard_record(file, shard);
     entry_count += (*blocks)[shard].size();
     if (auto writes = plan_writes(record, std::move((*blocks)[shard])); !writes.empty()) {
-      drains.emplace_back(context, head, ShardId{shard}, record, std::move(writes));
+      drains.emplace_back(context, head, ShardId{shard}, record, std::move(writes), view);
       tasks.push_back(drains.back().commit_writes());
     }
   }
@@ -253,12 +271,12 @@ Result<MappedFile> open_log(const NodeContext& context) {
 
 }  // namespace
 
-Task<std::optional<HostEpoch>> drain_crash_log(NodeContext context) {
+Task<std::optional<HostEpoch>> drain_crash_log(NodeContext context, const ViewPointer& view) {
   const TimePoint start_time = context.loop.get_time();
   const auto file = open_log(context);
   Result<size_t> entry_count = file.map([](const auto&) { return size_t{0}; });
   if (file && crash_log::get_head(*file).state == State::active) {
-    entry_count = co_await commit_entries(context, *file);
+    entry_count = co_await commit_entries(context, *file, view);
   }
   if (!entry_count) {
     if (entry_count.error().code != ErrorCode::not_found || file) {

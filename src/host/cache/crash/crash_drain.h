@@ -5,6 +5,7 @@
 // must follow the drain.
 #pragma once
 
+#include "cluster/member.h"
 #include "runtime/loop/task.h"
 #include "runtime/node_context.h"
 
@@ -12,6 +13,7 @@ namespace fencevol {
 
 // Returns the log's epoch if every write that the host acknowledged to an attachment in it is
 // committed. Without a log it does not suspend. Requires that the earlier process has ended.
-Task<std::optional<HostEpoch>> drain_crash_log(NodeContext context);
+// The caller keeps `view` current, or null; a failover that it shows ends the drain of that shard.
+Task<std::optional<HostEpoch>> drain_crash_log(NodeContext context, const ViewPointer& view);
 
 }  // namespace fencevol

@@ -147,7 +147,7 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
   const bool is_flush_expected = flush_predictor_.record_write();
   write_state_.discarded_ranges.remove_range(offset, offset + data.size());
   if (DiskIo::covers_partial_last_block(info_, offset, data.size())) {
-    run_modification(chain_.write(info_, offset, data), std::move(done));
+    run_modification(chain_.write(info_, offset, data, cancellation_), std::move(done));
     return;
   }
   if (permit_.may_rewrite_flash(data.size())) {
@@ -158,7 +158,7 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
                             ? chain_.try_pin_for_write(offset, data.size())
                             : PinnedExtent{};
   if (!extent.address) {
-    run_modification(chain_.write(info_, offset, data), std::move(done));
+    run_modification(chain_.write(info_, offset, data, cancellation_), std::move(done));
     return;
   }
   Request& request = start_request(std::move(extent.pin), std::move(done));
@@ -166,16 +166,18 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
   request.generation = reference_->get_modifications().start_modification();
   request.chain_generation = chain_.get_modifications().start_modification();
   permit_.start_write();
-  volume_.write(*write_state_.group, *extent.address, offset % extent_size, data,
-                [this, &request](Status status) {
-                  chain_.get_modifications().finish_modification(request.chain_generation);
-                  permit_.finish_write();
-                  reference_->get_modifications().finish_modification(request.generation);
-                  if (request.is_flush_expected) {
-                    start_early_write_back();
-                  }
-                  finish_request(request, std::move(status));
-                });
+  volume_.write(
+      *write_state_.group, *extent.address, offset % extent_size, data,
+      [this, &request](Status status) {
+        chain_.get_modifications().finish_modification(request.chain_generation);
+        permit_.finish_write();
+        reference_->get_modifications().finish_modification(request.generation);
+        if (request.is_flush_expected) {
+          start_early_write_back();
+        }
+        finish_request(request, std::move(status));
+      },
+      &cancellation_);
 }
 
 // The client relies on equal content as on a read, so the comparison is repeated with a tracked
@@ -189,15 +191,20 @@ Task<Status> ClientHandle::write_unless_equal(uint64_t offset, ByteView data) {
     status = co_await permit_.read_tracked(offset, content);
   }
   if (!status || !std::ranges::equal(content, data)) {
-    status = co_await run_with_permit(chain_.write(info_, offset, data));
+    status = co_await run_with_permit(chain_.write(info_, offset, data, cancellation_));
   }
   modifications.finish_modification(generation);
   co_return status;
 }
 
 void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {
-  run_modification(chain_.zero(info_, offset, length, deallocate, zero_cancellation_),
-                   std::move(done));
+  run_modification(chain_.zero(info_, offset, length, deallocate, cancellation_), std::move(done));
+}
+
+void ClientHandle::cancel_modifications() {
+  if (!std::exchange(cancellation_.is_requested, [] { return true; })) {
+    volume_.end_cancelled_waits();
+  }
 }
 
 void ClientHandle::flush(Callback<Status> done) {

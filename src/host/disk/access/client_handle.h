@@ -71,9 +71,7 @@ class ClientHandle final : public DiskHandle {
   void track_nested_locks(uint64_t process_key,
                           const std::vector<uint64_t>& ancestor_keys) override;
   void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) override;
-  void cancel_zeroing() override {
-    zero_cancellation_.is_requested = [] { return true; };
-  }
+  void cancel_modifications() override;
   void flush(Callback<Status> done) override;
   void get_allocation(uint64_t offset, uint64_t length,
                       Callback<Result<std::vector<AllocationRun>>> done) override;
@@ -142,7 +140,7 @@ class ClientHandle final : public DiskHandle {
   std::unique_ptr<DirtyBitmaps> bitmaps_;  // Created at the first use.
   FlushPredictor flush_predictor_;
   StreamDetector stream_detector_;
-  Cancellation zero_cancellation_;
+  Cancellation cancellation_;
   uint64_t operation_count_ = 0;
   bool is_closing_ = false;
   Callback<> on_closed_;

@@ -56,21 +56,26 @@ Task<Status> DiskIo::verify_stored_part(uint64_t disk_id, uint64_t offset, uint3
       [&](auto done) { volume_.verify_stored_blocks(*extent->address, blocks, std::move(done)); });
 }
 
-Task<Status> DiskIo::write(DiskWriteState& disk, uint64_t offset, ByteView data) {
+Task<Status> DiskIo::write(DiskWriteState& disk, uint64_t offset, ByteView data,
+                           const Cancellation& cancellation) {
   return for_each_part(offset, offset + data.size(), transfer_concurrency,
-                       [=, this, &disk](uint64_t part_offset, uint32_t length) {
+                       [=, this, &disk, &cancellation](uint64_t part_offset, uint32_t length) {
                          return write_part(disk, part_offset,
-                                           data.subspan(part_offset - offset, length));
+                                           data.subspan(part_offset - offset, length),
+                                           cancellation);
                        });
 }
 
-Task<Status> DiskIo::write_part(DiskWriteState& disk, uint64_t offset, ByteView data) {
+Task<Status> DiskIo::write_part(DiskWriteState& disk, uint64_t offset, ByteView data,
+                                const Cancellation& cancellation) {
   while (true) {
-    Result<PinnedExtent> extent = co_await map_.pin_mapped_extent(disk, offset / extent_size);
+    Result<PinnedExtent> extent =
+        co_await map_.pin_mapped_extent(disk, offset / extent_size, cancellation);
     if (!extent) {
       co_return forward_error(extent);
     }
-    Task<Status> task = write_bytes(disk, *extent->address, offset % extent_size, data);
+    Task<Status> task =
+        write_bytes(disk, *extent->address, offset % extent_size, data, cancellation);
     if (!extent->has_lost_blocks) {
       co_return co_await task;
     }
@@ -83,9 +88,10 @@ Task<Status> DiskIo::write_part(DiskWriteState& disk, uint64_t offset, ByteView 
 }
 
 Task<Status> DiskIo::write_bytes(DiskWriteState& disk, ExtentAddress extent, uint32_t offset,
-                                 ByteView data) {
-  co_return co_await await_callback<Status>(
-      [&](auto done) { volume_.write(*disk.group, extent, offset, data, std::move(done)); });
+                                 ByteView data, const Cancellation& cancellation) {
+  co_return co_await await_callback<Status>([&](auto done) {
+    volume_.write(*disk.group, extent, offset, data, std::move(done), &cancellation);
+  });
 }
 
 Task<Status> DiskIo::check_not_lost(const PinnedExtent& extent, uint64_t disk_id, uint64_t offset,
@@ -123,9 +129,10 @@ Task<Status> DiskIo::overwrite_lost_range(DiskWriteState& disk, PinnedExtent& ex
 }
 
 Task<Status> DiskIo::write(DiskWriteState& disk, const DiskInfo& info, uint64_t offset,
-                           ByteView data) {
-  return covers_partial_last_block(info, offset, data.size()) ? write_to_end(disk, info, data)
-                                                              : write(disk, offset, data);
+                           ByteView data, const Cancellation& cancellation) {
+  return covers_partial_last_block(info, offset, data.size())
+             ? write_to_end(disk, info, data)
+             : write(disk, offset, data, cancellation);
 }
 
 Task<Status> DiskIo::zero(DiskWriteState& disk, const DiskInfo& info, uint64_t offset,
@@ -197,7 +204,9 @@ Task<Status> DiskIo::zero_range(DiskWriteState& disk, uint64_t offset, uint64_t 
     return zero_parts(disk, offset, end, !deallocate, cancellation);
   }
   std::vector<Task<Status>> tasks;
-  tasks.push_back(map_.free_extents(disk, first_extent, end_extent, cancellation));
+  tasks.push_back(map_.trim_extents(
+      disk, first_extent, end_extent, cancellation,
+      zero_parts(disk, first_extent * extent_size, end_extent * extent_size, false, cancellation)));
   tasks.push_back(zero_parts(disk, offset, first_extent * extent_size, false, cancellation));
   tasks.push_back(zero_parts(disk, end_extent * extent_size, end, false, cancellation));
   return run_concurrently(std::move(tasks));
@@ -205,27 +214,30 @@ Task<Status> DiskIo::zero_range(DiskWriteState& disk, uint64_t offset, uint64_t 
 
 Task<Status> DiskIo::zero_parts(DiskWriteState& disk, uint64_t begin, uint64_t end, bool allocate,
                                 const Cancellation& cancellation) {
-  return for_each_part(begin, end, zero_concurrency,
-                       [=, this, &disk, &cancellation](uint64_t offset, uint32_t length) {
-                         return run_unless_cancelled(zero_part(disk, offset, length, allocate),
-                                                     cancellation);
-                       });
+  return for_each_part(
+      begin, end, zero_concurrency,
+      [=, this, &disk, &cancellation](uint64_t offset, uint32_t length) {
+        return run_unless_cancelled(
+            zero_part(disk, offset, length, allocate, disk.get_wait_cancellation(cancellation)),
+            cancellation);
+      });
 }
 
 Task<Status> DiskIo::zero_part(DiskWriteState& disk, uint64_t offset, uint32_t length,
-                               bool allocate) {
+                               bool allocate, const Cancellation& cancellation) {
   if (allocate) {
     disk.discarded_ranges.remove_range(offset, offset + length);
   }
-  Task<Result<PinnedExtent>> pin_task = allocate
-                                            ? map_.pin_mapped_extent(disk, offset / extent_size)
-                                            : map_.pin_extent(disk.disk_id, offset / extent_size);
+  Task<Result<PinnedExtent>> pin_task =
+      allocate ? map_.pin_mapped_extent(disk, offset / extent_size, cancellation)
+               : map_.pin_extent(disk.disk_id, offset / extent_size, cancellation);
   Result<PinnedExtent> extent = co_await pin_task;
   if (!extent) {
     co_return forward_error(extent);
   }
   const uint32_t begin = offset % extent_size;
-  Task<Status> task = zero_bytes(disk, extent->address, begin, begin + length, allocate);
+  Task<Status> task =
+      zero_bytes(disk, extent->address, begin, begin + length, allocate, cancellation);
   if (extent->has_lost_blocks) {
     task = overwrite_lost_range(disk, *extent, offset, length, std::move(task));
   }
@@ -243,7 +255,8 @@ Task<Status> DiskIo::zero_part(DiskWriteState& disk, uint64_t offset, uint32_t l
 }
 
 Task<Status> DiskIo::zero_bytes(DiskWriteState& disk, std::optional<ExtentAddress> extent,
-                                uint32_t begin, uint32_t end, bool allocate) {
+                                uint32_t begin, uint32_t end, bool allocate,
+                                const Cancellation& cancellation) {
   if (!extent) {
     co_return {};
   }
@@ -256,8 +269,8 @@ Task<Status> DiskIo::zero_bytes(DiskWriteState& disk, std::optional<ExtentAddres
     const ByteRange range{head_end, tail_begin - head_end};
     status = co_await reserve_blocks(*extent, range);
   } else if (head_end < tail_begin) {
-    status = co_await store_.zero_blocks(*extent,
-                                         BlockMask::make_covering(head_end, tail_begin - head_end));
+    status = co_await store_.zero_blocks(
+        *extent, BlockMask::make_covering(head_end, tail_begin - head_end), cancellation);
   }
   if (status) {
     status = co_await write_zeros(disk, *extent, begin, head_end, allocate);

@@ -20,10 +20,11 @@ class DiskIo {
   }
 
   // These behave as the functions of DiskHandle, except that they do not check the lease.
+  // After `cancellation` they wait for no lock, and zero() starts no further extent or map block.
   Task<Status> read(uint64_t disk_id, uint64_t offset, MutableByteView output);
   Task<Status> verify_stored_range(uint64_t disk_id, uint64_t offset, uint64_t length);
-  Task<Status> write(DiskWriteState& disk, uint64_t offset, ByteView data);
-  // After `cancellation` it starts no further extent or map block.
+  Task<Status> write(DiskWriteState& disk, uint64_t offset, ByteView data,
+                     const Cancellation& cancellation = no_cancellation);
   Task<Status> zero(DiskWriteState& disk, uint64_t offset, uint64_t length, bool deallocate,
                     const Cancellation& cancellation = no_cancellation);
   Task<Result<uint64_t>> execute_atomic(DiskWriteState& disk, uint64_t offset,
@@ -36,7 +37,8 @@ class DiskIo {
            length >= info.size % block_size;
   }
   // As write() and zero(). For such a range, they also replace a last block that is unreadable.
-  Task<Status> write(DiskWriteState& disk, const DiskInfo& info, uint64_t offset, ByteView data);
+  Task<Status> write(DiskWriteState& disk, const DiskInfo& info, uint64_t offset, ByteView data,
+                     const Cancellation& cancellation = no_cancellation);
   Task<Status> zero(DiskWriteState& disk, const DiskInfo& info, uint64_t offset, uint64_t length,
                     bool deallocate, const Cancellation& cancellation);
 
@@ -55,8 +57,10 @@ class DiskIo {
   // These take a range within one extent.
   Task<Status> read_part(uint64_t disk_id, uint64_t offset, MutableByteView output);
   Task<Status> verify_stored_part(uint64_t disk_id, uint64_t offset, uint32_t length);
-  Task<Status> write_part(DiskWriteState& disk, uint64_t offset, ByteView data);
-  Task<Status> zero_part(DiskWriteState& disk, uint64_t offset, uint32_t length, bool allocate);
+  Task<Status> write_part(DiskWriteState& disk, uint64_t offset, ByteView data,
+                          const Cancellation& cancellation = no_cancellation);
+  Task<Status> zero_part(DiskWriteState& disk, uint64_t offset, uint32_t length, bool allocate,
+                         const Cancellation& cancellation = no_cancellation);
 
   // These two require PinnedExtent::has_lost_blocks. The first fails if one of `blocks` is lost.
   Task<Status> check_not_lost(const PinnedExtent& extent, uint64_t disk_id, uint64_t offset,
@@ -65,9 +69,10 @@ class DiskIo {
   Task<Status> overwrite_lost_range(DiskWriteState& disk, PinnedExtent& extent, uint64_t offset,
                                     uint32_t length, Task<Status> modification);
   Task<Status> write_bytes(DiskWriteState& disk, ExtentAddress extent, uint32_t offset,
-                           ByteView data);
+                           ByteView data, const Cancellation& cancellation = no_cancellation);
   Task<Status> zero_bytes(DiskWriteState& disk, std::optional<ExtentAddress> extent, uint32_t begin,
-                          uint32_t end, bool allocate);
+                          uint32_t end, bool allocate,
+                          const Cancellation& cancellation = no_cancellation);
   // Zeroes `range`, which consists of whole blocks, and sets store space aside for it (I18).
   Task<Status> reserve_blocks(ExtentAddress extent, ByteRange range);
 

@@ -60,9 +60,10 @@ DataShardIndex ExtentMap::get_home_shard(uint64_t disk_id, uint64_t disk_extent)
   return (get_disk_slot(disk_id) + disk_extent / extents_per_home_shard) % geometry_.shard_count;
 }
 
-Task<Result<PinnedExtent>> ExtentMap::pin_extent(uint64_t disk_id, uint64_t disk_extent) {
-  Result<BlockPin> pin =
-      co_await store_.pin_block(get_map_block(disk_id, disk_extent), LockMode::shared);
+Task<Result<PinnedExtent>> ExtentMap::pin_extent(uint64_t disk_id, uint64_t disk_extent,
+                                                 const Cancellation& cancellation) {
+  Result<BlockPin> pin = co_await store_.pin_block(
+      get_map_block(disk_id, disk_extent), LockMode::shared, {.cancellation = &cancellation});
   if (!pin) {
     co_return forward_error(pin);
   }
@@ -75,11 +76,11 @@ Task<Result<PinnedExtent>> ExtentMap::pin_extent(uint64_t disk_id, uint64_t disk
 
 // I11: the pin is never upgraded. The map is read again after a failure, because a concurrent write
 // to the same hole may have taken the volume's last extent.
-Task<Result<PinnedExtent>> ExtentMap::pin_mapped_extent(DiskWriteState& disk,
-                                                        uint64_t disk_extent) {
-  for (Status status;;
-       status = co_await disk.allocation_limiter.run_task(try_map_extent(disk, disk_extent))) {
-    Result<PinnedExtent> extent = co_await pin_extent(disk.disk_id, disk_extent);
+Task<Result<PinnedExtent>> ExtentMap::pin_mapped_extent(DiskWriteState& disk, uint64_t disk_extent,
+                                                        const Cancellation& cancellation) {
+  for (Status status;; status = co_await disk.allocation_limiter.run_task(
+                           try_map_extent(disk, disk_extent, cancellation))) {
+    Result<PinnedExtent> extent = co_await pin_extent(disk.disk_id, disk_extent, cancellation);
     if (!extent || extent->address) {
       co_return extent;
     }
@@ -107,15 +108,17 @@ bool ExtentMap::try_map_hole(DiskWriteState& disk, uint64_t disk_extent) {
   return position.has_value();
 }
 
-Task<Status> ExtentMap::try_map_extent(DiskWriteState& disk, uint64_t disk_extent) {
+Task<Status> ExtentMap::try_map_extent(DiskWriteState& disk, uint64_t disk_extent,
+                                       const Cancellation& cancellation) {
   const DataShardIndex shard = get_home_shard(disk.disk_id, disk_extent);
   if (Status status = co_await allocator_.wait_for_extent(shard); !status) {
     co_return status;
   }
   Transaction transaction =
       co_await store_.get_journal().start_transaction(ExtentAllocator::transaction_size);
-  Result<BlockPin> pin = co_await store_.pin_intact_block(get_map_block(disk.disk_id, disk_extent),
-                                                          LockMode::exclusive);
+  Result<BlockPin> pin =
+      co_await store_.pin_intact_block(get_map_block(disk.disk_id, disk_extent),
+                                       LockMode::exclusive, {.cancellation = &cancellation});
   if (!pin) {
     co_return forward_error(pin);
   }
@@ -140,8 +143,22 @@ Task<Status> ExtentMap::try_map_extent(DiskWriteState& disk, uint64_t disk_exten
   co_return {};
 }
 
-Task<Status> ExtentMap::free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
-                                     const Cancellation& cancellation) {
+Task<Status> ExtentMap::free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end) {
+  return free_range(disk, begin, end, /*is_optional=*/false, no_cancellation);
+}
+
+Task<Status> ExtentMap::trim_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
+                                     const Cancellation& cancellation, Task<Status> fallback) {
+  const Status status = co_await free_range(disk, begin, end, !disk.is_truncating, cancellation);
+  if (status || status.error().code != ErrorCode::busy || disk.is_truncating) {
+    co_return status;
+  }
+  increment_counter<"disk.trimmed_extents_left_mapped">();
+  co_return co_await fallback;
+}
+
+Task<Status> ExtentMap::free_range(DiskWriteState& disk, uint64_t begin, uint64_t end,
+                                   bool is_optional, const Cancellation& cancellation) {
   const uint64_t first_block = begin / entries_per_map_block;
   const uint64_t block_count = divide_round_up(end, entries_per_map_block) - first_block;
   return for_each_index(
@@ -149,15 +166,17 @@ Task<Status> ExtentMap::free_extents(DiskWriteState& disk, uint64_t begin, uint6
         const uint64_t block_begin = (first_block + index) * entries_per_map_block;
         return run_unless_cancelled(
             free_block_range(disk, std::max(begin, block_begin),
-                             std::min(end, block_begin + entries_per_map_block)),
+                             std::min(end, block_begin + entries_per_map_block), is_optional,
+                             disk.get_wait_cancellation(cancellation)),
             cancellation);
       });
 }
 
-Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end) {
+Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end,
+                                         bool is_optional, const Cancellation& cancellation) {
   // A range of holes leaves the other hosts' shared locks in place.
-  Result<BlockPin> pin =
-      co_await store_.pin_block(get_map_block(disk.disk_id, begin), LockMode::shared);
+  Result<BlockPin> pin = co_await store_.pin_block(
+      get_map_block(disk.disk_id, begin), LockMode::shared, {.cancellation = &cancellation});
   if (!pin) {
     co_return forward_error(pin);
   }
@@ -174,7 +193,8 @@ Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, u
   begin = skip_holes(disk, *pin, begin, end);
   pin->unpin();
   while (begin < end) {
-    const Result<uint64_t> next = co_await free_next_extents(disk, begin, end);
+    const Result<uint64_t> next =
+        co_await free_next_extents(disk, begin, end, is_optional, cancellation);
     if (!next) {
       co_return forward_error(next);
     }
@@ -184,23 +204,25 @@ Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, u
 }
 
 Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64_t begin,
-                                                    uint64_t end) {
+                                                    uint64_t end, bool is_optional,
+                                                    const Cancellation& cancellation) {
   Transaction transaction =
       co_await store_.get_journal().start_transaction(get_free_transaction_size(end - begin));
   Result<BlockPin> pin =
-      co_await store_.pin_intact_block(get_map_block(disk.disk_id, begin), LockMode::exclusive);
+      co_await store_.pin_intact_block(get_map_block(disk.disk_id, begin), LockMode::exclusive,
+                                       {.is_optional = is_optional, .cancellation = &cancellation});
   if (!pin) {
     co_return forward_error(pin);
   }
-  co_return co_await free_pinned_extents(disk, transaction, *pin, begin, end);
+  co_return co_await free_pinned_extents(disk, transaction, *pin, begin, end, cancellation);
 }
 
 // An error leaves the extent mapped, which the discard allows.
 Task<> ExtentMap::free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent) {
   Transaction transaction =
       co_await store_.get_journal().start_transaction(get_free_transaction_size(1));
-  Result<BlockPin> pin = co_await store_.pin_intact_block(get_map_block(disk.disk_id, disk_extent),
-                                                          LockMode::exclusive);
+  Result<BlockPin> pin = co_await store_.pin_intact_block(
+      get_map_block(disk.disk_id, disk_extent), LockMode::exclusive, {.is_optional = true});
   if (!pin) {
     co_return;
   }
@@ -220,8 +242,8 @@ Task<> ExtentMap::free_discarded_extent(DiskWriteState& disk, uint64_t disk_exte
       [&](auto done) { volume_.read(address, 0, data, std::move(done)); });
   if (status && std::ranges::count(data, 0) == std::ssize(data)) {
     increment_counter<"disk.discarded_extent_freed">();
-    static_cast<void>(
-        co_await free_pinned_extents(disk, transaction, *pin, disk_extent, disk_extent + 1));
+    static_cast<void>(co_await free_pinned_extents(disk, transaction, *pin, disk_extent,
+                                                   disk_extent + 1, no_cancellation));
   }
 }
 
@@ -229,7 +251,8 @@ Task<> ExtentMap::free_discarded_extent(DiskWriteState& disk, uint64_t disk_exte
 // supersedes what those requests left in any cache.
 Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
                                                       Transaction& transaction, BlockPin& pin,
-                                                      uint64_t begin, uint64_t end) {
+                                                      uint64_t begin, uint64_t end,
+                                                      const Cancellation& cancellation) {
   std::vector<VolumeExtent> extents;
   std::map<GroupIndex, Pinned<GroupBitmap>> bitmaps;
   uint64_t next = skip_holes(disk, pin, begin, end);
@@ -244,7 +267,10 @@ Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
       bitmaps.try_emplace(geometry_.get_group(extents.back()));
     }
   }
-  co_await store_.zero_extents(extents);
+  co_await store_.zero_extents(extents, cancellation);
+  if (const Status status = cancellation.check_caller(); !status) {
+    co_return forward_error(status);
+  }
   store_.release_extent_locks(extents);
 
   for (auto& [group, bitmap] : bitmaps) {

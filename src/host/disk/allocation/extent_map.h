@@ -16,6 +16,11 @@ struct DiskWriteState {
   static constexpr size_t max_large_zero_count = 4;
   static constexpr size_t max_allocation_count = 256;
 
+  // That of a truncation belongs to a command, which a wait for a lock can outlive.
+  const Cancellation& get_wait_cancellation(const Cancellation& cancellation) const {
+    return is_truncating ? no_cancellation : cancellation;
+  }
+
   uint64_t disk_id = 0;
   std::shared_ptr<WriteGroup> group;     // The same for all layers of an open disk.
   JournalPosition mapping_position = 0;  // The end of the disk's last map transaction.
@@ -74,12 +79,17 @@ class ExtentMap {
     return get_address(is_entry_lost(entry) ? 0 : get_mapping(entry));
   }
 
-  Task<Result<PinnedExtent>> pin_extent(uint64_t disk_id, uint64_t disk_extent);
+  Task<Result<PinnedExtent>> pin_extent(uint64_t disk_id, uint64_t disk_extent,
+                                        const Cancellation& cancellation = no_cancellation);
   // As pin_extent(), but first maps a zeroed extent in place of a hole.
-  Task<Result<PinnedExtent>> pin_mapped_extent(DiskWriteState& disk, uint64_t disk_extent);
+  Task<Result<PinnedExtent>> pin_mapped_extent(DiskWriteState& disk, uint64_t disk_extent,
+                                               const Cancellation& cancellation = no_cancellation);
   // Zeroes and frees the mapped extents in [begin, end). Only a truncation clears opaque flags.
-  Task<Status> free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
-                            const Cancellation& cancellation = no_cancellation);
+  Task<Status> free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end);
+  // The same for a client. I24: it waits for no silent host that only reads the map, but then runs
+  // `fallback`, which zeroes the range and leaves its extents mapped.
+  Task<Status> trim_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
+                            const Cancellation& cancellation, Task<Status> fallback);
   // Frees the extent if `disk.discarded_ranges` still covers it, and it reads as zeros.
   Task<> free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent);
 
@@ -91,14 +101,20 @@ class ExtentMap {
   // Maps a zeroed extent in place of a hole, if that needs no wait. The caller holds no pin.
   bool try_map_hole(DiskWriteState& disk, uint64_t disk_extent);
   // May leave the hole unmapped, if the extent that it waited for is gone.
-  Task<Status> try_map_extent(DiskWriteState& disk, uint64_t disk_extent);
+  Task<Status> try_map_extent(DiskWriteState& disk, uint64_t disk_extent,
+                              const Cancellation& cancellation);
+  Task<Status> free_range(DiskWriteState& disk, uint64_t begin, uint64_t end, bool is_optional,
+                          const Cancellation& cancellation);
   // These two take a range within one map block.
-  Task<Status> free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end);
+  Task<Status> free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end,
+                                bool is_optional, const Cancellation& cancellation);
   // Frees as many extents as fit into one transaction. Returns where to continue.
-  Task<Result<uint64_t>> free_next_extents(DiskWriteState& disk, uint64_t begin, uint64_t end);
+  Task<Result<uint64_t>> free_next_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
+                                           bool is_optional, const Cancellation& cancellation);
   // The same, with a transaction of get_free_transaction_size() and the map block's exclusive pin.
   Task<Result<uint64_t>> free_pinned_extents(DiskWriteState& disk, Transaction& transaction,
-                                             BlockPin& pin, uint64_t begin, uint64_t end);
+                                             BlockPin& pin, uint64_t begin, uint64_t end,
+                                             const Cancellation& cancellation);
 
   MetadataStore& store_;
   Volume& volume_;

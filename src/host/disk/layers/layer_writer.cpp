@@ -23,12 +23,14 @@ std::pair<uint64_t, uint64_t> find_whole_blocks(uint64_t offset, uint64_t length
 
 }  // namespace
 
-Task<Status> LayerWriter::write(const DiskInfo& info, uint64_t offset, ByteView data) {
+Task<Status> LayerWriter::write(const DiskInfo& info, uint64_t offset, ByteView data,
+                                const Cancellation& cancellation) {
   const auto [blocks_begin, blocks_end] = find_whole_blocks(offset, data.size());
   Status status = co_await modify_edges(info, offset, data.size(), {.data = data});
   if (status && blocks_begin != blocks_end) {
     status = co_await io_.write(head_, blocks_begin,
-                                data.subspan(blocks_begin - offset, blocks_end - blocks_begin));
+                                data.subspan(blocks_begin - offset, blocks_end - blocks_begin),
+                                cancellation);
   }
   co_return status;
 }
@@ -177,8 +179,10 @@ Task<Status> LayerWriter::zero_blocks(uint64_t begin, uint64_t end, bool dealloc
     return zero_parts(begin, end);
   }
   std::vector<Task<Status>> tasks;
-  tasks.push_back(deallocate ? free_extents(first_extent, end_extent, cancellation)
-                             : zero_parts(first_extent * extent_size, end_extent * extent_size));
+  Task<Status> zero_task = zero_parts(first_extent * extent_size, end_extent * extent_size);
+  tasks.push_back(deallocate
+                      ? free_extents(first_extent, end_extent, cancellation, std::move(zero_task))
+                      : std::move(zero_task));
   tasks.push_back(zero_parts(begin, first_extent * extent_size));
   tasks.push_back(zero_parts(end_extent * extent_size, end));
   return head_.large_zero_limiter.run_task(run_concurrently(std::move(tasks)));
@@ -236,7 +240,7 @@ Task<Status> LayerWriter::zero_pinned_part(ExtentAddress extent, ByteRange range
 // P8: ExtentMap zeroes an extent before it changes the entry, which would expose the ancestors'
 // older blocks, at least after a crash.
 Task<Status> LayerWriter::free_extents(uint64_t begin, uint64_t end,
-                                       const Cancellation& cancellation) {
+                                       const Cancellation& cancellation, Task<Status> fallback) {
   const uint64_t first_block = begin / entries_per_map_block;
   const uint64_t block_count = divide_round_up(end, entries_per_map_block) - first_block;
   const auto hide_block = [&](uint64_t index) {
@@ -249,7 +253,8 @@ Task<Status> LayerWriter::free_extents(uint64_t begin, uint64_t end,
       !status) {
     co_return status;
   }
-  co_return co_await io_.get_map().free_extents(head_, begin, end, cancellation);
+  co_return co_await io_.get_map().trim_extents(head_, begin, end, cancellation,
+                                                std::move(fallback));
 }
 
 Task<Result<std::vector<uint64_t>>> LayerWriter::list_inheriting_extents(uint64_t begin,

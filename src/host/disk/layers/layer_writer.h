@@ -16,7 +16,8 @@ class LayerWriter {
   LayerWriter(DiskIo& io, DiskWriteState& head, LayerIds layer_ids)
       : io_(io), store_(io.get_store()), head_(head), layer_ids_(layer_ids) {}
 
-  Task<Status> write(const DiskInfo& info, uint64_t offset, ByteView data);
+  Task<Status> write(const DiskInfo& info, uint64_t offset, ByteView data,
+                     const Cancellation& cancellation);
   Task<Status> zero(const DiskInfo& info, uint64_t offset, uint64_t length, bool deallocate,
                     const Cancellation& cancellation);
   Task<Result<uint64_t>> execute_atomic(uint64_t offset, AtomicOperation operation);
@@ -45,7 +46,8 @@ class LayerWriter {
   Task<Status> zero_part(uint64_t offset, uint32_t length, bool deallocate);
   Task<Status> zero_pinned_part(ExtentAddress extent, ByteRange range, BlockMask inherited,
                                 bool deallocate);
-  Task<Status> free_extents(uint64_t begin, uint64_t end, const Cancellation& cancellation);
+  Task<Status> free_extents(uint64_t begin, uint64_t end, const Cancellation& cancellation,
+                            Task<Status> fallback);
   // Takes extents of one map block. Completes when the head's entries durably hide the ancestors.
   Task<Status> hide_ancestors(uint64_t begin, uint64_t end);
   Task<Result<std::vector<uint64_t>>> list_inheriting_extents(uint64_t begin, uint64_t end);

@@ -100,9 +100,10 @@ Task<Result<std::vector<AllocationRun>>> OpenChain::get_allocation(uint64_t offs
   co_return co_await state->reader.get_allocation(offset, length);
 }
 
-Task<Status> OpenChain::write(const DiskInfo& info, uint64_t offset, ByteView data) {
-  Task<Status> task =
-      is_plain_ ? io_.write(disk_, info, offset, data) : current_->writer.write(info, offset, data);
+Task<Status> OpenChain::write(const DiskInfo& info, uint64_t offset, ByteView data,
+                              const Cancellation& cancellation) {
+  Task<Status> task = is_plain_ ? io_.write(disk_, info, offset, data, cancellation)
+                                : current_->writer.write(info, offset, data, cancellation);
   co_return co_await run_modification(current_, {offset, data.size()},
                                       !has_only_whole_blocks(offset, data.size()), std::move(task));
 }

@@ -57,7 +57,8 @@ class OpenChain {
   Task<Status> read(uint64_t offset, MutableByteView output);
   Task<Status> verify_stored_range(uint64_t offset, uint64_t length);
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length);
-  Task<Status> write(const DiskInfo& info, uint64_t offset, ByteView data);
+  Task<Status> write(const DiskInfo& info, uint64_t offset, ByteView data,
+                     const Cancellation& cancellation = no_cancellation);
   Task<Status> zero(const DiskInfo& info, uint64_t offset, uint64_t length, bool deallocate,
                     const Cancellation& cancellation);
   Task<Result<uint64_t>> execute_atomic(uint64_t offset, AtomicOperation operation);
