@@ -54,7 +54,7 @@ The simulator, with 48 hosts of which at most four are late, showed four ways to
 
 | Cause | Rule | Test of `LargeSaturation` | Cost |
 |---|---|---|---|
-| Only a host's own report was evidence, and a silent host reports nothing | Four hosts whose silences begin within about 1 s each count as delayed by `fence_timeout` / 3 | `HostsThatBecomeSilentTogetherAreNotFenced` | Four hosts that lose power together are fenced after 5.5 s instead of 1.5 s. Nothing tells them from a frozen machine |
+| Only a host's own report was evidence, and a silent host reports nothing | Four hosts whose silences begin within about 1 s get 2 s more | `HostsThatBecomeSilentTogetherAreNotFenced` | Four hosts that lose power together are fenced after 3.5 s instead of 1.5 s. Nothing tells them from a frozen machine |
 | A saturated link is no scheduling delay | The leader counts each silence that has ended as a delay | `HostsThatHaveLostHeartbeatsMayBeSilentForLonger` | None for a host without a recent silence, unless an eighth of the hosts had one |
 | Late answers cost the lease, but leave no gap | A host whose usual round trip to the monitors exceeds 300 ms has `stall_timeout` | `AHostWithLateAnswersMayBeSilentForLonger` | Such a host that dies is fenced after 15 s |
 | **A host closes a connection that has timed out, which the monitors took for its exit.** That voided every allowance, after 0.8 s | A close is an exit only if it follows a recent heartbeat whose sender was being answered | `AHostThatReplacesItsConnectionsHasNotExited` | A host that is paused and then killed counts as silent |
@@ -63,7 +63,7 @@ The last one probably explains why counting round trips did not help on machines
 `HostsThatExitTogetherAreFencedAfterTheFenceTimeout`.
 
 The host's own measure of its renewals was not taken: an outage of the monitors would make every host report a delay, and so slow the fence of a dead one. `stall_timeout` for a silent group was rejected too,
-because 5.5 s covers the silences of up to 3 s that were seen, and grows once two of the group return.
+as were 5.5 s, which missed the limit of 4 s that `ManyPairs` has for the loss of a quarter of the hosts. 3.5 s covers the silences of up to 3 s that were seen, and grows once two of the group return.
 
 ## The test that failed once
 

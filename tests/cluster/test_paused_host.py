@@ -126,7 +126,7 @@ def test_late_hosts_extend_the_fence_timeout_of_a_paused_holder(unstarted_cluste
 
 def test_hosts_that_pause_together_are_not_fenced(unstarted_cluster):
     cluster = unstarted_cluster
-    cluster.start_cluster(host_count=5)
+    cluster.start_cluster(host_count=5, settings=["fence_timeout=6s"])  # 14 s for a group.
     host, holder, *other_hosts = cluster.hosts
     disk = cluster.create_disk(is_shared=True)
     with open_disk(holder, disk) as writer, open_disk(host, disk) as reader:
@@ -135,7 +135,7 @@ def test_hosts_that_pause_together_are_not_fenced(unstarted_cluster):
         for paused_host in [holder, *other_hosts]:
             paused_host.pause_process()
         cookie = reader.aio_pread(output, 0)
-        time.sleep(3)
+        time.sleep(8)
         for paused_host in [holder, *other_hosts]:
             paused_host.resume_process()
         while not reader.aio_command_completed(cookie):

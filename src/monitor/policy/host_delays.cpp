@@ -51,7 +51,7 @@ bool HostDelays::may_be_running(size_t index) const {
          !evidence_.hosts[index].presence.is_disconnected;
 }
 
-// A silence is a delay once it has ended, or if many hosts share it.
+// A silence is a delay once it has ended.
 void HostDelays::record_silences() {
   const Duration shared_silence = settings_.fence_timeout / 3;
   std::vector<size_t> silent_hosts;
@@ -65,6 +65,7 @@ void HostDelays::record_silences() {
       if (timers.silence >= get_min_delay()) {
         timers.recovery_time = evidence_.now;
       }
+      timers.is_silence_shared = false;
       timers.ended_silences.record_sample(std::exchange(timers.silence, {}), evidence_.now);
     } else {
       timers.silence = std::max(timers.silence, silence);
@@ -72,7 +73,7 @@ void HostDelays::record_silences() {
   }
   if (silent_hosts.size() >= min_silent_host_count) {
     for (const size_t index : silent_hosts) {
-      timers_.hosts[index].ended_silences.record_sample(shared_silence, evidence_.now);
+      timers_.hosts[index].is_silence_shared = true;
     }
   }
 }
@@ -117,7 +118,11 @@ Duration HostDelays::get_allowance(size_t index) const {
   if (!may_be_running(index)) {
     return {};
   }
-  const Duration delay = get_delay(index) > Duration{} ? confirmed_delay_ : cluster_delay_;
+  Duration delay = get_delay(index) > Duration{} ? confirmed_delay_ : cluster_delay_;
+  // Until some of them return, the silent hosts may as well have lost power, so this is short.
+  if (timers_.hosts[index].is_silence_shared) {
+    delay = std::max(confirmed_delay_, settings_.fence_timeout / 6);
+  }
   // Late answers prove that the host runs behind a bad link, so they need no second host.
   const HostHeartbeat* heartbeat = evidence_.hosts[index].find_heartbeat();
   const bool has_bad_link =

@@ -59,8 +59,9 @@ struct HostTimers {
   std::optional<TimePoint> late_start_time;  // Empty while it is not late.
   std::optional<TimePoint> last_late_time;
   std::optional<uint64_t> recovery_count;  // The sum over the host's last HostShardReports.
-  std::optional<TimePoint> recovery_time;  // When that sum last grew.
+  std::optional<TimePoint> recovery_time;  // When that sum last grew, or a silence ended.
   Duration silence{};                      // Toward the monitors, while it lasts.
+  bool is_silence_shared = false;          // Many hosts became silent at about the same time.
   RecentMaximum ended_silences{delay_period};
 };
 

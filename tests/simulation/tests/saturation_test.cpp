@@ -200,7 +200,7 @@ TEST_F(Saturation, AHostWhoseLinkNoLongerRecoversIsFencedAfterTheStallTimeout) {
 }
 
 TEST_F(LargeSaturation, HostsThatBecomeSilentTogetherAreNotFenced) {
-  expect_no_fence_during_isolation({0, 1, 2, 4}, 4s);
+  expect_no_fence_during_isolation({0, 1, 2, 4}, 3s);
 }
 
 TEST_F(LargeSaturation, TheLastOfTheSilentHostsHasLongerOnceTheOthersReturn) {
@@ -237,7 +237,7 @@ TEST_F(LargeSaturation, AHostThatReplacesItsConnectionsHasNotExited) {
   }
   cut_from_targets(0);
   const PendingRequest read = read_block_of(0);
-  simulator.run_for(4s);
+  simulator.run_for(3s);
   network.heal_all_links();
   for (const size_t host : {0, 1, 2, 4}) {
     for (const ClusterNode* monitor : cluster.get_nodes(Role::monitor)) {
@@ -268,9 +268,9 @@ TEST_F(LargeSaturation, HostsThatExitTogetherAreFencedAfterTheFenceTimeout) {
   }
 }
 
-TEST_F(LargeSaturation, HostsThatStaySilentTogetherAreFencedWithinSixSeconds) {
+TEST_F(LargeSaturation, HostsThatStaySilentTogetherAreFencedWithinFourSeconds) {
   isolate_hosts({0, 1, 2, 4});
-  expect_fence_within(6s);
+  expect_fence_within(4s);
 }
 
 TEST_F(Saturation, SessionsAreEstablishedAtRoundTripsOfSeconds) {
