@@ -97,6 +97,8 @@ struct LockGrant {
   uint64_t id = 0;
   ExtentLock added;
   BlockMask direct_blocks;  // If not empty, nothing is granted: these blocks are in direct mode.
+  // `added` is the exclusive lock on the whole extent, in which no block is mapped.
+  bool is_extent_empty = false;
 };
 
 // The callback. The host answers with one or more LockRelease.

@@ -183,6 +183,15 @@ void ShardClient::zero(const BlockSet& blocks, Callback<> done, const Cancellati
           done();
           return;
         }
+        // A write of this host since the grant would still be cached.
+        if (granted_empty_extent_ == blocks.extent &&
+            loader_.get_cached_blocks(blocks.extent).is_empty()) {
+          increment_counter<"volume.zero_skipped">();
+          cache_.add_zero_blocks(shard_, blocks);
+          locks_.unpin(blocks, LockMode::exclusive);
+          done();
+          return;
+        }
         pipeline_.zero_blocks(blocks, [this, blocks, done = std::move(done)]() mutable {
           locks_.unpin(blocks, LockMode::exclusive);
           done();
@@ -313,7 +322,11 @@ void ShardClient::on_message(const PrimaryMessage& message) {
                  [](const Pong&) {}, [](const StallNotice&) {}, [](const PauseNotice&) {},
                  [](const LargePing&) {}, [](const LargePingRequest&) {},
                  [&](const LockGrant& grant) {
+                   if (grant.is_extent_empty) {
+                     granted_empty_extent_ = grant.added.extent;
+                   }
                    locks_.handle_grant(grant);
+                   granted_empty_extent_.reset();
                    delegate_.on_grant();
                  },
                  [&](const LockRecall& recall) { locks_.handle_recall(recall); },

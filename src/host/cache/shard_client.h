@@ -119,6 +119,8 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   MaskReader masks_{shard_, cache_, locks_, direct_};
   std::map<BlockIndex, Callback<bool>> space_requests_;
   std::set<BlockIndex> admitted_blocks_;  // A new primary must set their space aside again.
+  // Set while the waiters of a grant with `is_extent_empty` run.
+  std::optional<ExtentIndex> granted_empty_extent_;
   bool was_stalled_at_session_start_ = false;
   bool has_reply_ = false;  // To a read, a write or a direct operation, in this session.
 };

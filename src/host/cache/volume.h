@@ -86,7 +86,8 @@ class Volume : public LeaseGate, public AdvisoryLocks, public MetadataPins {
   virtual void write(WriteGroup& group, ExtentAddress extent, uint32_t offset, ByteView data,
                      Callback<Status> done, const Cancellation* cancellation = nullptr) = 0;
   // Takes the exclusive lock, supersedes dirty blocks, releases the blocks' space in the store and
-  // completes at commit. Needs no space credit. The lock stays cached with the zeros.
+  // completes once the committed blocks are unmapped. Needs no space credit. The lock stays cached
+  // with the zeros.
   virtual void zero(ExtentAddress extent, const BlockMask& blocks, Callback<> done,
                     const Cancellation* cancellation = nullptr) = 0;
   // Soon ends each wait for a lock whose `cancellation` is requested, without an effect. write()

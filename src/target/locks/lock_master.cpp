@@ -353,8 +353,12 @@ void LockMaster::grant_lock(const Waiter& waiter, const BlockMask& unavailable) 
   const LockRights held = table_.get_rights(waiter.host, extent);
   table_.set_rights(waiter.host, extent, held | granted);
   ++served_count_;
-  sender_.send_message(waiter.host, LockGrant{request.id, {extent, granted - held}, {}});
-  delegate_.on_grant(waiter.host, request, granted - held);
+  const LockRights added = granted - held;
+  // I9: a write is uncommitted only under a lock, or among the `unavailable` blocks.
+  const bool is_extent_empty =
+      added.exclusive == BlockMask::make_full() && !delegate_.has_mapped_blocks(extent);
+  sender_.send_message(waiter.host, LockGrant{request.id, {extent, added}, {}, is_extent_empty});
+  delegate_.on_grant(waiter.host, request, added);
 }
 
 // The recalls that are still needed are sent again.

@@ -31,6 +31,7 @@ class LockMaster {
    public:
     // The blocks that direct operations have written and that are not committed yet (I9).
     virtual BlockMask get_uncommitted_blocks(ExtentIndex extent) const = 0;
+    virtual bool has_mapped_blocks(ExtentIndex extent) const = 0;
     // The grant for `request` has been sent.
     virtual void on_grant(HostId host, const LockRequest& request, const LockRights& added) = 0;
 

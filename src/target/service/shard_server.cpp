@@ -424,6 +424,10 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     return direct_.get_withheld_blocks(extent);
   }
 
+  bool has_mapped_blocks(ExtentIndex extent) const override {
+    return !log_.get_mapped_blocks(extent).is_empty();
+  }
+
   void on_grant(HostId host, const LockRequest& request, const LockRights& added) override {
     const ExtentIndex extent = request.blocks.extent;
     direct_.drop_images({extent, added.exclusive});

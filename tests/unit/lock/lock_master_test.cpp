@@ -18,6 +18,7 @@ class LockMasterTest : public testing::Test, public LockMaster::Delegate {
   LockMasterTest() { master.set_suspended(false); }
 
   BlockMask get_uncommitted_blocks(ExtentIndex) const override { return uncommitted; }
+  bool has_mapped_blocks(ExtentIndex) const override { return false; }
   void on_grant(HostId, const LockRequest&, const LockRights&) override {}
 
   void request_lock(HostId host, const BlockMask& blocks, LockMode mode,
