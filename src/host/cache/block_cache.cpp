@@ -47,6 +47,10 @@ size_t BlockCache::get_capacity() const {
   return (size_ - get_table_memory()) / block_memory;
 }
 
+bool BlockCache::is_scan(uint64_t run_length) const {
+  return run_length / block_size * 100 > get_capacity() * (100 - protected_percent);
+}
+
 uint64_t BlockCache::get_memory_usage() const {
   return get_table_memory() + blocks_.size() * block_memory;
 }
@@ -134,6 +138,10 @@ void BlockCache::drop_blocks(ShardId shard, const BlockSet& blocks) {
 void BlockCache::protect_block(CachedBlock& block) {
   if (std::exchange(block.is_prefetched, false)) {
     --prefetched_count_;
+    if (block.is_scanned && block.eviction_hook.is_linked()) {
+      block.eviction_hook.unlink();
+      probation_.push_front(block);
+    }
     return;
   }
   block.is_evicted_first = false;

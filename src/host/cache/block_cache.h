@@ -3,7 +3,8 @@
 //
 // Eviction is segmented LRU: a block enters the probation list and moves to the protected list when
 // it is used again, so a scan evicts only other blocks that were used once. The blocks of
-// a flood enter at the eviction end of the probation list, so they replace each other.
+// a flood enter at the eviction end of the probation list, so they replace each other. So do
+// those of a long sequential read after their use, whose buffers are then in the processor's cache.
 //
 // A hit writes only the block's own entry, because its neighbours in a list are rarely in the
 // processor's cache: the protected list gives used blocks a second chance instead of moving them,
@@ -32,6 +33,7 @@ struct CachedBlock {
   uint32_t pin_count = 0;  // Pinned blocks are not evicted. Dirty and uncommitted ones are pinned.
   BlockIndex block = 0;
   bool is_prefetched = false;  // And not used since.
+  bool is_scanned = false;     // Valid with `is_prefetched`: its use moves it to the eviction end.
   bool is_protected = false;
   bool is_referenced = false;     // Used since it was last at the front of the protected list.
   bool is_evicted_first = false;  // Set while the block is pinned; cleared by its next use.
@@ -101,9 +103,13 @@ class BlockCache {
   }
 
   // The next use of a prefetched block counts as its first.
-  void mark_prefetched(CachedBlock& block) {
+  void mark_prefetched(CachedBlock& block, bool is_scanned) {
+    block.is_scanned = is_scanned;
     prefetched_count_ += std::exchange(block.is_prefetched, true) ? 0 : 1;
   }
+  // Whether a sequential read of `run_length` bytes has outgrown the probation list of a busy
+  // cache.
+  bool is_scan(uint64_t run_length) const;
   // Whether further prefetched blocks, beside `pending_count` others, would stay until their use.
   bool has_room_for_prefetch(size_t pending_count) const {
     return pending_count + (is_full() ? prefetched_count_ : 0) < get_capacity() / 8;

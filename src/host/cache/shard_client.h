@@ -31,8 +31,8 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   std::span<const ByteView> try_read(ExtentIndex extent, ByteRange range) {
     return reader_.try_read(extent, range);
   }
-  bool prefetch(const BlockSet& blocks, bool may_request_lock) {
-    return reader_.prefetch(blocks, may_request_lock);
+  bool prefetch(const BlockSet& blocks, PrefetchOptions options) {
+    return reader_.prefetch(blocks, options);
   }
   bool try_write(GroupWrites& group, ExtentIndex extent, uint32_t offset, ByteView data);
   void read(ExtentIndex extent, uint32_t offset, MutableByteView output, Callback<Status> done) {

@@ -13,7 +13,9 @@ constexpr std::array<uint8_t, block_size> zero_block{};
 
 std::span<const ByteView> ShardReader::try_read(ExtentIndex extent, ByteRange range) {
   const BlockSet blocks{extent, range.get_blocks()};
-  if (!locks_.try_use(blocks, LockMode::shared)) {
+  // An attempt that fails at a later block must not count as a use of the earlier ones.
+  if (!locks_.try_use(blocks, LockMode::shared) ||
+      (range.length > block_size && !loader_.get_missing_blocks(blocks).is_empty())) {
     return {};
   }
   views_.clear();
@@ -52,24 +54,26 @@ void ShardReader::read(ExtentIndex extent, uint32_t offset, MutableByteView outp
              });
 }
 
-bool ShardReader::prefetch(const BlockSet& blocks, bool may_request_lock) {
+bool ShardReader::prefetch(const BlockSet& blocks, PrefetchOptions options) {
   const BlockSet missing{blocks.extent, loader_.get_missing_blocks(blocks)};
   if (missing.mask.is_empty()) {
     return true;
   }
   if (prefetch_block_count_ >= max_prefetch_block_count ||
       !cache_.has_room_for_prefetch(prefetch_block_count_) ||
-      (!may_request_lock && !locks_.try_use(missing, LockMode::shared))) {
+      (!options.may_request_lock && !locks_.try_use(missing, LockMode::shared))) {
     return false;
   }
   increment_counter<"volume.read_ahead">();
   prefetch_block_count_ += missing.mask.count_blocks();
+  const BlockOrigin origin =
+      cache_.is_scan(options.run_length) ? BlockOrigin::scan : BlockOrigin::prefetch;
   locks_.pin({missing, LockMode::shared, true, missing.mask, {.is_passive = true}},
-             [this, missing](const PinResult& result) {
+             [this, missing, origin](const PinResult& result) {
                if (result.is_direct) {
                  prefetch_block_count_ -= missing.mask.count_blocks();
                } else {
-                 prefetch_pinned(missing, {result.read_id, missing.mask});
+                 prefetch_pinned(missing, origin, {result.read_id, missing.mask});
                }
              });
   return true;
@@ -140,7 +144,7 @@ void ShardReader::read_pinned(ReadIterator read, const CarriedRead& carried) {
           for_each_block_data(*contents, read->missing, [&](uint32_t offset, const uint8_t* data) {
             read->range.copy_from_block(offset, data, read->output);
           });
-          store_fetched_blocks({read->blocks.extent, read->missing}, *contents, false);
+          store_fetched_blocks({read->blocks.extent, read->missing}, *contents, BlockOrigin::read);
         }
         locks_.unpin(read->blocks, LockMode::shared);
         finish_read(read, contents.map([](const BlockData&) {}));
@@ -162,8 +166,9 @@ void ShardReader::finish_read(ReadIterator read, Status status) {
   done(std::move(status));
 }
 
-void ShardReader::prefetch_pinned(const BlockSet& blocks, const CarriedRead& carried) {
-  const auto prefetch = prefetches_.insert(prefetches_.end(), {blocks});
+void ShardReader::prefetch_pinned(const BlockSet& blocks, BlockOrigin origin,
+                                  const CarriedRead& carried) {
+  const auto prefetch = prefetches_.insert(prefetches_.end(), {origin, blocks});
   // A write that preceded the pin may have made a block dirty, and then may commit and leave the
   // cache before the reply arrives. Only the blocks that are still missing are sure to be current.
   const BlockSet missing{blocks.extent, loader_.get_missing_blocks(blocks)};
@@ -183,7 +188,7 @@ void ShardReader::finish_prefetch(PrefetchIterator prefetch, const Result<BlockD
   prefetches_.erase(prefetch);
   prefetch_block_count_ -= finished.blocks.mask.count_blocks();
   if (contents) {
-    store_fetched_blocks({finished.blocks.extent, finished.missing}, *contents, true);
+    store_fetched_blocks({finished.blocks.extent, finished.missing}, *contents, finished.origin);
   } else {
     increment_counter<"volume.read_ahead_failed">();
   }
@@ -194,12 +199,12 @@ void ShardReader::finish_prefetch(PrefetchIterator prefetch, const Result<BlockD
 }
 
 void ShardReader::store_fetched_blocks(const BlockSet& blocks, const BlockData& contents,
-                                       bool is_prefetch) {
+                                       BlockOrigin origin) {
   for_each_block_data(contents, blocks.mask, [&](uint32_t offset, const uint8_t* data) {
     if (data != nullptr) {
       CachedBlock& block = loader_.pin_cached_block(blocks.get_block(offset), data);
-      if (is_prefetch && !block.is_protected) {
-        cache_.mark_prefetched(block);
+      if (origin != BlockOrigin::read && !block.is_protected) {
+        cache_.mark_prefetched(block, origin == BlockOrigin::scan);
       }
       cache_.unpin_block(block);
     }

@@ -5,6 +5,7 @@
 
 #include "base/node_pool.h"
 #include "host/cache/block_loader.h"
+#include "host/cache/prefetch_options.h"
 #include "host/locks/lock_client.h"
 #include "host/session/direct_client.h"
 
@@ -21,11 +22,13 @@ class ShardReader {
   // See Volume::read().
   void read(ExtentIndex extent, uint32_t offset, MutableByteView output, Callback<Status> done);
   // See Volume::prefetch().
-  bool prefetch(const BlockSet& blocks, bool may_request_lock);
+  bool prefetch(const BlockSet& blocks, PrefetchOptions options);
   // See Volume::verify_stored_blocks().
   void verify_stored_blocks(const BlockSet& blocks, Callback<Status> done);
 
  private:
+  enum class BlockOrigin : uint8_t { read, prefetch, scan };
+
   // Pooled, so that each callback is two pointers, which a Callback stores inline.
   struct ReadOperation {
     BlockSet blocks;
@@ -37,6 +40,7 @@ class ShardReader {
   using ReadIterator = std::list<ReadOperation>::iterator;
 
   struct Prefetch {
+    BlockOrigin origin{};
     BlockSet blocks;
     BlockMask missing;                  // The blocks that it requests from the primary.
     std::vector<ReadIterator> waiters;  // They have pinned their locks.
@@ -47,9 +51,9 @@ class ShardReader {
   void read_pinned(ReadIterator read, const CarriedRead& carried);
   void read_direct(ReadIterator read);
   void finish_read(ReadIterator read, Status status);
-  void prefetch_pinned(const BlockSet& blocks, const CarriedRead& carried);
+  void prefetch_pinned(const BlockSet& blocks, BlockOrigin origin, const CarriedRead& carried);
   void finish_prefetch(PrefetchIterator prefetch, const Result<BlockData>& contents);
-  void store_fetched_blocks(const BlockSet& blocks, const BlockData& contents, bool is_prefetch);
+  void store_fetched_blocks(const BlockSet& blocks, const BlockData& contents, BlockOrigin origin);
 
   ShardId shard_;
   BlockCache& cache_;

@@ -159,8 +159,8 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
     return true;
   }
 
-  bool prefetch(ExtentAddress extent, const BlockMask& blocks, bool may_request_lock) override {
-    return get_shard(extent.shard).prefetch({extent.extent, blocks}, may_request_lock);
+  bool prefetch(ExtentAddress extent, const BlockMask& blocks, PrefetchOptions options) override {
+    return get_shard(extent.shard).prefetch({extent.extent, blocks}, options);
   }
 
   void verify_stored_blocks(ExtentAddress extent, const BlockMask& blocks,

@@ -11,6 +11,7 @@
 #include "host/cache/advisory_locks.h"
 #include "host/cache/lease_gate.h"
 #include "host/cache/metadata_pins.h"
+#include "host/cache/prefetch_options.h"
 #include "runtime/node_context.h"
 
 namespace fencevol {
@@ -69,7 +70,7 @@ class Volume : public LeaseGate, public AdvisoryLocks, public MetadataPins {
   // Starts to load `blocks` into the cache, and ignores a failure. Returns false, and does nothing,
   // if too much is prefetched already, or if the host lacks the lock and may not request it. A
   // request is passive (I24). The extent need not stay mapped, because the lock covers the data.
-  virtual bool prefetch(ExtentAddress extent, const BlockMask& blocks, bool may_request_lock) = 0;
+  virtual bool prefetch(ExtentAddress extent, const BlockMask& blocks, PrefetchOptions options) = 0;
   // Fails as a read without the cache would. Skips the blocks that have an uncommitted write, and
   // leaves the cache unchanged.
   virtual void verify_stored_blocks(ExtentAddress extent, const BlockMask& blocks,

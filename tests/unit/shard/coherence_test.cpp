@@ -58,7 +58,7 @@ class ReadAhead : public ShardFixture {
   }
 
   bool prefetch_extent(bool may_request_lock) {
-    return hosts[2].volume->prefetch(extent, BlockMask::make_full(), may_request_lock);
+    return hosts[2].volume->prefetch(extent, BlockMask::make_full(), {may_request_lock});
   }
 
   void expect_blocks(uint32_t begin, uint32_t end) {

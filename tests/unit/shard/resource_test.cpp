@@ -44,7 +44,7 @@ TEST_F(Resources, ConcurrentMissesStartFewReadAheads) {
   for (uint32_t index = 0; index < 16 * extent_count; ++index, ++pending_count) {
     Bytes& output = buffers.emplace_back(block_size);
     if (index % 16 == 0) {
-      hosts[0].volume->prefetch({data_shard, index / 16}, BlockMask::make_full(), true);
+      hosts[0].volume->prefetch({data_shard, index / 16}, BlockMask::make_full(), {true});
     }
     hosts[0].volume->read({data_shard, index / 16}, 0, output,
                           [&pending_count, &output](const Status& status) {

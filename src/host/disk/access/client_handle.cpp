@@ -103,7 +103,9 @@ void ClientHandle::start_early_write_back() {
 void ClientHandle::prefetch_for_read(uint64_t offset, size_t length) {
   stream_detector_.record_request(
       offset, length, info_.size, [this](uint64_t begin, uint64_t size) {
-        return !permit_.is_stale() && chain_.prefetch(begin, size, !permit_.is_disk_shared());
+        return !permit_.is_stale() &&
+               chain_.prefetch(begin, size,
+                               {!permit_.is_disk_shared(), stream_detector_.get_run_length()});
       });
 }
 

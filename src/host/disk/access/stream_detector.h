@@ -46,6 +46,9 @@ class StreamDetector {
     }
   }
 
+  // Of the stream of the latest request.
+  uint64_t get_run_length() const { return streams_.front().end - streams_.front().begin; }
+
  private:
   struct Stream {
     uint64_t begin = 0;

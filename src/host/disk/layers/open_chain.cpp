@@ -72,11 +72,11 @@ PinnedExtent OpenChain::try_pin_head(uint64_t offset, size_t length) {
   return extent;
 }
 
-bool OpenChain::prefetch(uint64_t offset, size_t length, bool may_request_lock) {
+bool OpenChain::prefetch(uint64_t offset, size_t length, PrefetchOptions options) {
   const BlockMask blocks = BlockMask::make_covering(offset % extent_size, length);
   return std::ranges::all_of(get_chain().layer_ids, [&](uint64_t layer_id) {
     const std::optional<ExtentAddress> extent = map_.find_address(layer_id, offset / extent_size);
-    return !extent || io_.get_store().get_volume().prefetch(*extent, blocks, may_request_lock);
+    return !extent || io_.get_store().get_volume().prefetch(*extent, blocks, options);
   });
 }
 

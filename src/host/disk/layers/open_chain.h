@@ -49,7 +49,7 @@ class OpenChain {
     return is_direct_ ? map_.find_address(disk_.disk_id, offset / extent_size) : std::nullopt;
   }
   // As Volume::prefetch(), for a range within one extent, in each layer whose mapping is cached.
-  bool prefetch(uint64_t offset, size_t length, bool may_request_lock);
+  bool prefetch(uint64_t offset, size_t length, PrefetchOptions options);
   // A write after try_pin_for_write() is counted here.
   ModificationTracker& get_modifications() { return modifications_; }
 
