@@ -148,7 +148,7 @@ class DiskHandle {
   }
   virtual void write(uint64_t offset, ByteView data, Callback<Status> done) = 0;
   // These two complete a read or write within the call if it needs no wait, and otherwise have no
-  // effect. The first returns the consecutive parts of the data, which are
+  // effect on the content. The first returns the consecutive parts of the data, which are
   // valid until the next call of any handle, or else none.
   virtual std::span<const ByteView> try_read(uint64_t /*offset*/, size_t /*length*/) { return {}; }
   virtual bool try_write(uint64_t /*offset*/, ByteView /*data*/) { return false; }

@@ -58,13 +58,14 @@ bool ClientHandle::check_writes_committed() {
 }
 
 // I1, I6: the operation takes effect in the same call, so no later check is needed.
-std::optional<ExtentAddress> ClientHandle::find_ready_extent(uint64_t offset, size_t length) const {
+bool ClientHandle::may_complete_at_once(uint64_t offset, size_t length) const {
   FENCEVOL_CHECK(!is_closing_);
-  if (!is_in_one_extent(offset, length) || permit_.is_stale() || permit_.is_awaiting_record() ||
-      !volume_.is_lease_held()) {
-    return std::nullopt;
-  }
-  return chain_.find_address(offset);
+  return is_in_one_extent(offset, length) && !permit_.is_stale() && !permit_.is_awaiting_record() &&
+         volume_.is_lease_held();
+}
+
+std::optional<ExtentAddress> ClientHandle::find_ready_extent(uint64_t offset, size_t length) const {
+  return may_complete_at_once(offset, length) ? chain_.find_address(offset) : std::nullopt;
 }
 
 std::span<const ByteView> ClientHandle::try_read(uint64_t offset, size_t length) {
@@ -79,10 +80,11 @@ std::span<const ByteView> ClientHandle::try_read(uint64_t offset, size_t length)
 }
 
 bool ClientHandle::try_write(uint64_t offset, ByteView data) {
-  if (!permit_.may_write() || permit_.may_rewrite_flash(data.size())) {
+  if (!permit_.may_write() || permit_.may_rewrite_flash(data.size()) ||
+      !may_complete_at_once(offset, data.size())) {
     return false;
   }
-  const std::optional<ExtentAddress> extent = find_ready_extent(offset, data.size());
+  const std::optional<ExtentAddress> extent = chain_.find_or_map_address(offset);
   if (!extent || !volume_.try_write(*write_state_.group, *extent, offset % extent_size, data)) {
     return false;
   }

@@ -100,6 +100,7 @@ class ClientHandle final : public DiskHandle {
   };
 
   // Returns nothing unless the range lies in one mapped extent, and an operation may complete now.
+  bool may_complete_at_once(uint64_t offset, size_t length) const;
   std::optional<ExtentAddress> find_ready_extent(uint64_t offset, size_t length) const;
   void start_early_write_back();
   void prefetch_for_read(uint64_t offset, size_t length);

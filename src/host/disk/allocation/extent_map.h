@@ -79,6 +79,9 @@ class ExtentMap {
     return get_address(is_entry_lost(entry) ? 0 : get_mapping(entry));
   }
 
+  // Maps a zeroed extent in place of a hole, if that needs no wait. The caller holds no pin.
+  bool try_map_hole(DiskWriteState& disk, uint64_t disk_extent);
+
   Task<Result<PinnedExtent>> pin_extent(uint64_t disk_id, uint64_t disk_extent,
                                         const Cancellation& cancellation = no_cancellation);
   // As pin_extent(), but first maps a zeroed extent in place of a hole.
@@ -98,8 +101,6 @@ class ExtentMap {
     return entry == 0 ? std::nullopt : std::optional(geometry_.get_address(entry - 1));
   }
 
-  // Maps a zeroed extent in place of a hole, if that needs no wait. The caller holds no pin.
-  bool try_map_hole(DiskWriteState& disk, uint64_t disk_extent);
   // May leave the hole unmapped, if the extent that it waited for is gone.
   Task<Status> try_map_extent(DiskWriteState& disk, uint64_t disk_extent,
                               const Cancellation& cancellation);

@@ -48,6 +48,13 @@ class OpenChain {
   std::optional<ExtentAddress> find_address(uint64_t offset) const {
     return is_direct_ ? map_.find_address(disk_.disk_id, offset / extent_size) : std::nullopt;
   }
+  // As find_address(), but first maps an extent in place of a hole, if that needs no wait.
+  std::optional<ExtentAddress> find_or_map_address(uint64_t offset) {
+    const std::optional<ExtentAddress> address = find_address(offset);
+    return address || !is_direct_ || !map_.try_map_hole(disk_, offset / extent_size)
+               ? address
+               : find_address(offset);
+  }
   // As Volume::prefetch(), for a range within one extent, in each layer whose mapping is cached.
   bool prefetch(uint64_t offset, size_t length, PrefetchOptions options);
   // A write after try_pin_for_write() is counted here.
