@@ -44,7 +44,7 @@ struct TransferVerify {
 struct TransferWrite {
   using Response = std::monostate;
   uint64_t offset = 0;
-  Bytes data;
+  ByteView data;
 };
 
 // Frees the extents that the range covers.

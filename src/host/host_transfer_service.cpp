@@ -159,11 +159,18 @@ class HostTransferService::Session {
     co_return status.map([] { return TransferResult(); });
   }
 
+  // `write.data` is valid only until the first suspension.
   Answer run_command(TransferWrite write) {
+    Bytes data;
     Status status = check_modification(write.offset, write.data.size());
     if (status) {
       status = co_await run_operation(RequestKind::write, write.data.size(), [&](auto done) {
-        handle_->write(write.offset, write.data, std::move(done));
+        if (handle_->try_write(write.offset, write.data)) {
+          done(Status{});
+          return;
+        }
+        data.assign(write.data.begin(), write.data.end());
+        handle_->write(write.offset, data, std::move(done));
       });
     }
     co_return status.map([] { return TransferResult(); });

@@ -82,7 +82,7 @@ Task<Status> DiskTransfer::write_runs(uint64_t offset, ByteView data,
   Status status = co_await for_each_index(runs.size(), runs.size(), [&](uint64_t index) {
     const ByteView bytes = data.subspan(runs[index].offset, runs[index].length);
     data_bytes_ += bytes.size();
-    return run_command(TransferWrite{offset + runs[index].offset, {bytes.begin(), bytes.end()}});
+    return run_command(TransferWrite{offset + runs[index].offset, bytes});
   });
   if (status && data_bytes_ >= next_flush_bytes_) {
     next_flush_bytes_ = data_bytes_ + flush_interval_bytes;

@@ -129,8 +129,8 @@ class Transfer : public DiskTransfer {
     if (Status status = image.drop_device_cache(); !status) {
       co_return status;
     }
-    co_return co_await for_each_index(worker_count, worker_count,
-                                      [&](uint64_t) { return import_pieces(image); });
+    const size_t count = is_verifying ? 1 : worker_count;
+    co_return co_await for_each_index(count, count, [&](uint64_t) { return import_pieces(image); });
   }
 
   // Sets digest_, and writes the data to `image` unless that is null.
@@ -148,6 +148,7 @@ class Transfer : public DiskTransfer {
   }
 
   Task<Status> import_pieces(const SourceImage& image) {
+    Bytes buffer(max_transfer_length);
     while (position_ < size_) {
       const uint64_t data_offset = image.skip_hole(position_);
       if (data_offset == size_) {
@@ -156,7 +157,8 @@ class Transfer : public DiskTransfer {
       }
       const uint64_t offset = data_offset / max_transfer_length * max_transfer_length;
       position_ = std::min(size_, offset + max_transfer_length);
-      if (Status status = co_await import_piece(image, {offset, position_ - offset}); !status) {
+      const MutableByteView data = MutableByteView(buffer).first(position_ - offset);
+      if (Status status = co_await import_piece(image, offset, data); !status) {
         client_.abort_requests(status.error());
         co_return status;
       }
@@ -164,17 +166,15 @@ class Transfer : public DiskTransfer {
     co_return {};
   }
 
-  Task<Status> import_piece(const SourceImage& image, ImageRange piece) {
-    const Result<Bytes> data = image.read_range(piece);
-    if (!data) {
-      co_return forward_error(data);
+  Task<Status> import_piece(const SourceImage& image, uint64_t offset, MutableByteView data) {
+    if (Status status = image.read_bytes(offset, data); !status) {
+      co_return status;
     }
-    const std::vector<ImageRange> runs = find_nonzero_runs(*data);
-    digest_ += compute_transfer_digest(piece.offset, *data, digest_key_);
+    digest_ += compute_transfer_digest(offset, data, digest_key_);
     if (is_verifying_) {
       co_return co_await keep_session_alive();
     }
-    co_return co_await write_runs(piece.offset, *data, runs);
+    co_return co_await write_runs(offset, data, find_nonzero_runs(data));
   }
 
   Task<Status> copy_piece(TransferClient& source, ImageRange piece) {

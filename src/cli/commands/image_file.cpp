@@ -83,19 +83,23 @@ uint64_t SourceImage::skip_hole(uint64_t offset) const {
 
 Result<Bytes> SourceImage::read_range(ImageRange range) const {
   Bytes data(range.length);
-  for (size_t done = 0; done < data.size();) {
-    const ssize_t count = ::pread(file_.get(), &data[done], data.size() - done,
-                                  static_cast<off_t>(range.offset + done));
+  return read_bytes(range.offset, data).map([&data] { return std::move(data); });
+}
+
+Status SourceImage::read_bytes(uint64_t offset, MutableByteView output) const {
+  for (size_t done = 0; done < output.size();) {
+    const ssize_t count = ::pread(file_.get(), &output[done], output.size() - done,
+                                  static_cast<off_t>(offset + done));
     if (count < 0) {
       return make_system_error("cannot read", path_);
     }
     if (count == 0) {
       return make_error(ErrorCode::io_error, "{} was truncated to {} bytes during the import",
-                        path_, range.offset + done);
+                        path_, offset + done);
     }
     done += count;
   }
-  return data;
+  return {};
 }
 
 Status SourceImage::drop_device_cache() const {

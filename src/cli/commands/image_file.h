@@ -26,6 +26,7 @@ class SourceImage {
   // Returns the first offset from `offset` on that is not in a hole, or the size.
   uint64_t skip_hole(uint64_t offset) const;
   Result<Bytes> read_range(ImageRange range) const;
+  Status read_bytes(uint64_t offset, MutableByteView output) const;
   // Makes later reads of a device reach its storage, which another machine may have written.
   Status drop_device_cache() const;
   // Fails if a WriteDetector has seen a write since open_image().
