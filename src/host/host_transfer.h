@@ -24,9 +24,11 @@ struct TransferRead {
   using Response = Bytes;
   uint64_t offset = 0;
   uint32_t length = 0;
+  std::optional<uint64_t> digest_key;  // Announces a TransferDigest of the same range.
 };
 
-// Reads the range, and returns its compute_transfer_digest().
+// Returns the current compute_transfer_digest() of the range. It reads the range, unless that is
+// known to be unchanged since a TransferRead that announced this request.
 struct TransferDigest {
   using Response = uint64_t;
   uint64_t offset = 0;

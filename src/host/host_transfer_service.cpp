@@ -1,5 +1,8 @@
 #include "host/host_transfer_service.h"
 
+#include <absl/container/btree_map.h>
+
+#include "base/counters.h"
 #include "base/log.h"
 #include "host/host_transfer.h"
 #include "host/pairs/request_router.h"
@@ -12,6 +15,7 @@ namespace {
 // These bound the memory of one session.
 constexpr size_t max_request_count = 16;
 constexpr size_t max_queued_bytes = 16 * mebibyte;
+constexpr size_t max_cached_digest_count = 100'000;  // 7 MiB.
 // A caller whose machine has failed must not keep a disk open.
 constexpr Duration idle_timeout = 5min;
 
@@ -53,6 +57,13 @@ class HostTransferService::Session {
  private:
   using CallerConnection = Connection<TransferRequest, TransferReply>;
   using Answer = Task<Result<TransferResult>>;
+
+  struct CachedDigest {
+    uint32_t length = 0;
+    uint64_t key = 0;
+    uint64_t digest = 0;
+    ContentMark mark;
+  };
 
   void start_request(TransferRequest& request) {
     const bool is_open = std::holds_alternative<TransferOpen>(request.command);
@@ -131,16 +142,35 @@ class HostTransferService::Session {
 
   Answer run_command(TransferRead read) {
     Status status = check_range(read.offset, read.length);
-    Bytes data(status ? read.length : 0);
-    if (status) {
-      status = co_await run_operation(RequestKind::read, read.length, [&](auto done) {
-        handle_->read(read.offset, data, std::move(done));
-      });
+    if (!status) {
+      co_return forward_error(status);
+    }
+    const DiskRange range{read.offset, read.length};
+    const std::optional<ContentMark> mark =
+        read.digest_key ? handle_->get_content_mark(range) : std::nullopt;
+    Bytes data(read.length);
+    status = co_await run_operation(RequestKind::read, read.length, [&](auto done) {
+      handle_->read(read.offset, data, std::move(done));
+    });
+    // A read in direct mode leaves no lock, so a later one would not show the changes in between.
+    if (status && mark && cached_digests_.size() < max_cached_digest_count &&
+        handle_->is_unchanged_since(range, *mark)) {
+      cached_digests_[read.offset] = {read.length, *read.digest_key,
+                                      compute_transfer_digest(read.offset, data, *read.digest_key),
+                                      *mark};
     }
     co_return status.map([&] { return TransferResult(std::move(data)); });
   }
 
   Answer run_command(TransferDigest range) {
+    if (const auto found = cached_digests_.find(range.offset); found != cached_digests_.end()) {
+      const CachedDigest& cached = found->second;
+      if (cached.length == range.length && cached.key == range.key &&
+          handle_->is_unchanged_since({range.offset, range.length}, cached.mark)) {
+        increment_counter<"transfer.digest_reused">();
+        co_return TransferResult(cached.digest);
+      }
+    }
     const Result<TransferResult> data =
         co_await run_command(TransferRead{range.offset, range.length});
     co_return data.map([&](const TransferResult& bytes) {
@@ -221,6 +251,7 @@ class HostTransferService::Session {
   Answer run_command(TransferClose) {
     co_await await_callback([this](auto done) { handle_->close(std::move(done)); });
     handle_.reset();
+    cached_digests_.clear();
     recorder_->detach_disk();
     co_return TransferResult();
   }
@@ -257,6 +288,7 @@ class HostTransferService::Session {
   bool is_writable_ = false;
   bool is_running_exclusive_ = false;  // An open or a close, which overlap no other command.
   size_t request_count_ = 0;
+  absl::btree_map<uint64_t, CachedDigest> cached_digests_;  // By offset.
   TaskScope tasks_;
 };
 

@@ -205,7 +205,7 @@ class Transfer : public DiskTransfer {
     if (image == nullptr) {
       digest = co_await client_.run_command(TransferDigest{piece.offset, length, digest_key_});
     } else {
-      data = co_await client_.run_command(TransferRead{piece.offset, length});
+      data = co_await client_.run_command(TransferRead{piece.offset, length, digest_key_});
       digest = data.map([&](const Bytes& bytes) {
         return compute_transfer_digest(piece.offset, bytes, digest_key_);
       });

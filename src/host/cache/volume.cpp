@@ -220,6 +220,15 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
     return get_shard(extent.shard).get_locks().get_lock_generation({extent.extent, blocks});
   }
 
+  uint64_t get_change_mark(ShardId shard) const override {
+    return get_shard(shard).get_locks().get_use_mark();
+  }
+
+  bool is_unchanged_since(ExtentAddress extent, const BlockMask& blocks,
+                          uint64_t mark) const override {
+    return get_shard(extent.shard).get_locks().is_unchanged_since({extent.extent, blocks}, mark);
+  }
+
  private:
   ShardClient& get_shard(ShardId shard) const {
     FENCEVOL_CHECK(to_integer(shard) < shards_.size(), "shard={} is_closed={}", shard, is_closed_);

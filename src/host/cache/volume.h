@@ -108,6 +108,11 @@ class Volume : public LeaseGate, public AdvisoryLocks, public MetadataPins {
   // Returns zero unless the host has the exclusive lock on `blocks`. If two calls for an extent
   // return the same other value, no other host has modified the first call's blocks in between.
   virtual uint64_t get_lock_generation(ExtentAddress extent, const BlockMask& blocks) = 0;
+  virtual uint64_t get_change_mark(ShardId shard) const = 0;
+  // Whether the host has the lock on `blocks`, and has neither modified them nor released that lock
+  // since it obtained `mark`. It may also return false after a change of other blocks.
+  virtual bool is_unchanged_since(ExtentAddress extent, const BlockMask& blocks,
+                                  uint64_t mark) const = 0;
 
  protected:
   Volume(EventLoop& loop, std::shared_ptr<const Lease> lease)

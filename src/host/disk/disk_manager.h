@@ -26,6 +26,12 @@ namespace fencevol {
 class Attachment;
 class MoveTable;
 
+// See DiskHandle::get_content_mark().
+struct ContentMark {
+  ExtentAddress extent;
+  uint64_t change_mark = 0;
+};
+
 struct DiskInfo {
   uint64_t id = 0;  // Never reused.
   std::string name;
@@ -152,6 +158,12 @@ class DiskHandle {
   // valid until the next call of any handle, or else none.
   virtual std::span<const ByteView> try_read(uint64_t /*offset*/, size_t /*length*/) { return {}; }
   virtual bool try_write(uint64_t /*offset*/, ByteView /*data*/) { return false; }
+  // Returns nothing unless the range lies in one extent of a disk without layers, whose mapping is
+  // cached. is_unchanged_since() holds from a later read of the range until it may have changed.
+  virtual std::optional<ContentMark> get_content_mark(DiskRange /*range*/) { return {}; }
+  virtual bool is_unchanged_since(DiskRange /*range*/, const ContentMark& /*mark*/) {
+    return false;
+  }
   // Call it before the first of the writes that replace the whole disk.
   virtual void prepare_full_overwrite() {}
   // A write that waits for the disk's connected writer fails once `is_cancelled` returns true.

@@ -66,6 +66,7 @@ void LockClient::pin(const PinRequest& request, Callback<PinResult> done) {
     extent = std::make_unique<Extent>();
     extent->index = request.blocks.extent;
     extent->generation = ++last_generation_;
+    extent->last_change = last_release_mark_;
   }
   Activity& activity = get_activity(*extent);
   Waiter& waiter = activity.waiters.emplace_back(Waiter{request, std::move(done)});
@@ -241,7 +242,7 @@ void LockClient::evict_locks(size_t count, uint64_t mark) {
       return;
     }
     if (extent.activity) {
-      mark_used(extent);
+      mark_used(extent, LockMode::shared);
       continue;
     }
     increment_counter<"lock.evict">();
@@ -275,6 +276,12 @@ uint64_t LockClient::get_lock_generation(const BlockSet& blocks) const {
                                                                              : 0;
 }
 
+bool LockClient::is_unchanged_since(const BlockSet& blocks, uint64_t mark) const {
+  const Extent* extent = find_extent(blocks.extent);
+  return extent != nullptr && extent->last_change <= mark &&
+         is_pinnable(*extent, blocks, LockMode::shared);
+}
+
 LockClient::Extent* LockClient::find_extent(ExtentIndex index) const {
   const auto found = extents_.find(index);
   return found == extents_.end() ? nullptr : found->second.get();
@@ -294,8 +301,11 @@ LockClient::Activity& LockClient::get_activity(Extent& extent) {
 
 // A lock in the newer half of the list is far from eviction. It stays there, which saves two cache
 // misses on its neighbours.
-void LockClient::mark_used(Extent& extent) {
+void LockClient::mark_used(Extent& extent, LockMode mode) {
   extent.last_use = ++use_count_;
+  if (mode == LockMode::exclusive) {
+    extent.last_change = use_count_;
+  }
   if (append_count_ - extent.append_index >= recency_.size() / 2 && extent.is_linked()) {
     extent.append_index = ++append_count_;
     recency_.splice(recency_.end(), recency_, recency_.iterator_to(extent));
@@ -329,7 +339,7 @@ LockClient::Extent* LockClient::find_pinnable(const BlockSet& blocks, LockMode m
        is_queued(*extent->activity, extent->activity->awaited, blocks.mask, mode))) {
     return nullptr;
   }
-  mark_used(*extent);
+  mark_used(*extent, mode);
   return extent;
 }
 
@@ -378,7 +388,7 @@ bool LockClient::run_first_ready_waiter(Extent& extent, uint64_t granted_id) {
     if (is_ready || (request.allows_direct && is_direct(request.blocks))) {
       PinResult result{.is_direct = !is_ready};
       if (is_ready) {
-        mark_used(extent);
+        mark_used(extent, request.mode);
         add_pin(extent, request.blocks.mask, request.mode);
         if (waiter->request_id == granted_id && !request.read_blocks.is_empty()) {
           result.read_id = granted_id;
@@ -513,6 +523,7 @@ void LockClient::release_recalled_rights(Extent& extent) {
   delegate_.drop_blocks({extent.index, blocks - still_readable});
   extent.rights = extent.rights - released;
   extent.generation = ++last_generation_;
+  extent.last_change = last_release_mark_ = ++use_count_;
   activity.recalled = activity.recalled - released;
   recalled_extent_count_ -= activity.recalled.is_empty() ? 1 : 0;
   last_release_time_ = loop_.get_time();

@@ -90,6 +90,8 @@ class LockClient {
 
   // Returns a mark for evict_locks(). Uses after the call are newer than the mark.
   uint64_t get_use_mark() const { return use_count_; }
+  // As Volume::is_unchanged_since(), for a mark of get_use_mark().
+  bool is_unchanged_since(const BlockSet& blocks, uint64_t mark) const;
   // Starts to release up to `count` least recently used locks that were last used before `mark`.
   void evict_locks(size_t count, uint64_t mark);
   // As Volume::try_release_lock().
@@ -140,6 +142,7 @@ class LockClient {
     // Each use of the lock accesses the remaining fields.
     LockRights rights;
     uint64_t last_use = 0;
+    uint64_t last_change = 0;   // The value of use_count_ at the last exclusive use or release.
     uint64_t append_index = 0;  // The value of append_count_ when it last became the newest.
     std::unique_ptr<Activity> activity;
   };
@@ -153,7 +156,7 @@ class LockClient {
 
   Extent* find_extent(ExtentIndex index) const;
   Activity& get_activity(Extent& extent);
-  void mark_used(Extent& extent);
+  void mark_used(Extent& extent, LockMode mode);
   static LockRights get_usable_rights(const Extent& extent);
   static bool is_pinnable(const Extent& extent, const BlockSet& blocks, LockMode mode);
   // Whether `awaited`, which earlier waiters ask for, keeps a request from pinning `blocks`.
@@ -187,6 +190,7 @@ class LockClient {
   std::vector<std::unique_ptr<Activity>> activity_pool_;
   std::vector<ExtentIndex> scheduled_extents_;
   uint64_t use_count_ = 0;
+  uint64_t last_release_mark_ = 0;  // Of any extent, since a released one is forgotten.
   uint64_t last_generation_ = 0;
   size_t request_count_ = 0;
   size_t recalled_extent_count_ = 0;

@@ -96,6 +96,18 @@ bool ClientHandle::try_write(uint64_t offset, ByteView data) {
   return true;
 }
 
+std::optional<ContentMark> ClientHandle::get_content_mark(DiskRange range) {
+  const std::optional<ExtentAddress> extent = find_ready_extent(range.offset, range.length);
+  return extent ? std::optional(ContentMark{*extent, volume_.get_change_mark(extent->shard)})
+                : std::nullopt;
+}
+
+bool ClientHandle::is_unchanged_since(DiskRange range, const ContentMark& mark) {
+  const BlockMask blocks = BlockMask::make_covering(range.offset % extent_size, range.length);
+  return find_ready_extent(range.offset, range.length) == mark.extent &&
+         volume_.is_unchanged_since(mark.extent, blocks, mark.change_mark);
+}
+
 void ClientHandle::start_early_write_back() {
   increment_counter<"disk.early_write_back">();
   io_.flush(write_state_, [] {});

@@ -58,6 +58,8 @@ class ClientHandle final : public DiskHandle {
   void write(uint64_t offset, ByteView data, Callback<Status> done) override;
   std::span<const ByteView> try_read(uint64_t offset, size_t length) override;
   bool try_write(uint64_t offset, ByteView data) override;
+  std::optional<ContentMark> get_content_mark(DiskRange range) override;
+  bool is_unchanged_since(DiskRange range, const ContentMark& mark) override;
   void prepare_full_overwrite() override { permit_.prepare_full_overwrite(); }
   void set_wait_cancellation(Function<bool()> is_cancelled) override {
     permit_.set_wait_cancellation(std::move(is_cancelled));
