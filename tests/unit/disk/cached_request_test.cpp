@@ -107,6 +107,44 @@ TEST_F(CachedRequestTest, CorruptBlockAfterAStreamFailsOnlyItsOwnRead) {
   }
 }
 
+TEST(ContentMarkTest, HoldsUntilAnyHostChangesTheRange) {
+  constexpr DiskRange range{0, 2 * block_size};
+  DiskCluster cluster;
+  ASSERT_TRUE(cluster.run_operation<Status>([&](auto done) {
+    cluster.get_manager(1).create_disks({"a"}, extent_size, DiskPolicy::shared, done);
+  }));
+  DiskHandle& reader = cluster.open_disk(0, "a");
+  EXPECT_FALSE(reader.get_content_mark(range));
+  for (const size_t host : {1, 0, 1}) {
+    DiskHandle& writer = cluster.open_disk(host, "a");
+    ASSERT_TRUE(cluster.write_bytes(writer, 0, Bytes(extent_size, 7)));
+    ASSERT_EQ(cluster.read_bytes(reader, range.length, 1), Bytes{7});  // Caches the mapping.
+    const std::optional<ContentMark> mark = reader.get_content_mark(range);
+    ASSERT_TRUE(mark);
+    ASSERT_EQ(cluster.read_bytes(reader, 0, range.length), Bytes(range.length, 7));
+    cluster.simulator.run_for(5s);
+    EXPECT_TRUE(reader.is_unchanged_since(range, *mark)) << host;
+
+    ASSERT_TRUE(cluster.write_bytes(writer, 0, Bytes(extent_size, 8)));
+    EXPECT_FALSE(reader.is_unchanged_since(range, *mark)) << host;
+    ASSERT_EQ(cluster.read_bytes(reader, 0, range.length), Bytes(range.length, 8));
+    EXPECT_FALSE(reader.is_unchanged_since(range, *mark)) << host;
+    cluster.simulator.run_for(5s);
+  }
+}
+
+TEST(FirstWrite, CompletesWithinTheCallAndIsSavedByAFlush) {
+  DiskCluster cluster;
+  DiskHandle& disk = cluster.create_and_open_disk(0, "a", disk_size);
+  const Bytes data(100, 7);
+  ASSERT_TRUE(cluster.write_bytes(disk, 0, data));
+  cluster.simulator.run_for(50ms);
+  ASSERT_TRUE(disk.try_write(extent_size + 10, data));
+  cluster.flush_disk(disk);
+  cluster.fence_host(0);
+  EXPECT_EQ(cluster.read_bytes(cluster.open_disk(1, "a"), extent_size + 10, data.size()), data);
+}
+
 TEST(SharedDiskPrefetch, LeavesTheLocksOfAnotherHostInPlace) {
   constexpr uint64_t read_end = 4 * StreamDetector::min_run_length;
   DiskCluster cluster;

@@ -117,6 +117,36 @@ TEST_F(Coherence, AFlushWaitsForTheZeroThatSupersededItsBlocks) {
   wait_for_result(flush);
 }
 
+TEST_F(Coherence, OnlyTheZeroOfAnEmptyExtentNeedsNoRecord) {
+  start_cluster();
+  const auto start_zero = [&](size_t host) {
+    return start_operation(
+        [&](auto done) { hosts[host].volume->zero(extent, BlockMask::make_full(), done); });
+  };
+  ASSERT_EQ(read_bytes(2, 0, block_size), Bytes(block_size));
+  const Lsn lsn = get_data_log().get_state().position.lsn;
+  wait_for_result(start_zero(0));
+  EXPECT_EQ(get_data_log().get_state().position.lsn, lsn);
+  const uint64_t read_count = get_data_log().read_count;
+  EXPECT_EQ(read_bytes(0, 0, extent_size), Bytes(extent_size));
+  EXPECT_EQ(get_data_log().read_count, read_count);
+
+  // The primary has no block of the extent while this one is dirty.
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1)));
+  wait_for_result(start_zero(1));
+  EXPECT_EQ(read_bytes(2, 0, block_size), Bytes(block_size));
+}
+
+TEST_F(Coherence, AZeroSupersedesTheWriteThatObtainedTheLockOfAnEmptyExtent) {
+  start_cluster();
+  ASSERT_TRUE(write_bytes(0, 0, Bytes(block_size, 1), {data_shard, 9}));  // Obtains credit.
+  const auto write = start_write(0, 0, Bytes(block_size, 1));
+  wait_for_result(start_operation(
+      [&](auto done) { hosts[0].volume->zero(extent, BlockMask::make_full(), done); }));
+  ASSERT_TRUE(wait_for_result(write));
+  EXPECT_EQ(read_bytes(1, 0, block_size), Bytes(block_size));
+}
+
 TEST_F(Coherence, ConcurrentDirectWritesOfAHostAreAnsweredAtTheCommitOfTheLast) {
   start_cluster();
   enter_direct_mode(*this);

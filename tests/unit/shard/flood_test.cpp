@@ -93,5 +93,28 @@ TEST_F(Flood, ANeighbourKeepsItsCachedBlocks) {
   EXPECT_LE(count_read_misses(), 1);
 }
 
+// The neighbour has used its blocks once, and the scan is four times the size of the cache.
+TEST_F(Flood, ALongSequentialReadReplacesItsOwnBlocks) {
+  constexpr ExtentIndex extent_count = 64;
+  start_host({.cache_size = 16 * mebibyte});
+  for (ExtentIndex index = 0; index <= extent_count; ++index) {
+    ASSERT_TRUE(write_bytes(1, 0, Bytes(extent_size, 3), {data_shard, index}));
+  }
+  const auto read_extent = [&](ExtentIndex index) {
+    EXPECT_EQ(read_bytes(0, 0, extent_size, {data_shard, index}), Bytes(extent_size, 3));
+  };
+  read_extent(0);
+  const uint64_t read_count = get_data_log().read_count;
+  for (ExtentIndex index = 1; index <= extent_count; ++index) {
+    ASSERT_TRUE(
+        get_volume().prefetch({data_shard, index}, BlockMask::make_full(),
+                              {.may_request_lock = true, .run_length = index * extent_size}));
+    simulator.run_for(1s);
+    read_extent(index);
+  }
+  read_extent(0);
+  EXPECT_EQ(get_data_log().read_count - read_count, extent_count);
+}
+
 }  // namespace
 }  // namespace fencevol
