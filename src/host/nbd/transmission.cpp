@@ -10,8 +10,6 @@ namespace {
 
 // Multiples of block_size, so that a split never divides a block.
 constexpr uint32_t max_operation_length = extent_size;
-// The payload stays in the processor's cache, and its write-back overlaps the arrival of the rest.
-constexpr uint32_t max_write_operation_length = 128 * kibibyte;
 constexpr uint32_t low_memory_operation_length = 16 * kibibyte;
 
 // The memory charged for an operation besides its buffer: its state here and in the lower layers.
@@ -348,9 +346,7 @@ bool Transmission::start_operation() {
   uint32_t length = request->length;
   size_t memory = operation_overhead + length / extent_size * extent_overhead;
   if (has_buffer(request->command)) {
-    const uint32_t limit =
-        std::min(get_operation_length_limit(socket_),
-                 request->command == command_write ? max_write_operation_length : UINT32_MAX);
+    const uint32_t limit = get_operation_length_limit(socket_);
     if (length > limit) {
       length = std::min<uint64_t>(length, limit - request->offset % limit);
     }

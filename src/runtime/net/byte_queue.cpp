@@ -76,14 +76,6 @@ void ByteQueue::consume(size_t size) {
   }
 }
 
-void ByteQueue::compact_short_content() {
-  constexpr size_t min_freed_factor = 4;
-  if (!is_empty() && get_size() * min_freed_factor <= begin_) {
-    copy_bytes(get_bytes(), buffer_.data.get());
-    end_ -= std::exchange(begin_, 0);
-  }
-}
-
 void ByteQueue::swap(ByteQueue& other) noexcept {
   std::swap(pool_, other.pool_);
   std::swap(buffer_, other.buffer_);

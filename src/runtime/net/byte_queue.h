@@ -57,8 +57,6 @@ class ByteQueue {
   void commit(size_t size) { end_ += size; }
   void append(ByteView data);
   void consume(size_t size);
-  // Moves the content to the start of its buffer if that frees much more space than it copies.
-  void compact_short_content();
 
  private:
   void swap(ByteQueue& other) noexcept;

@@ -269,8 +269,6 @@ void SocketStream::deliver_input() {
       return;
     }
     input.consume(consumed_size);
-    // Only the start of the next message has arrived. Later, most of it would have to be moved.
-    input.compact_short_content();
     input_ = std::move(input);
     update_input_account();
   }

@@ -32,20 +32,5 @@ TEST(ByteQueue, ExpectsTheSizeOfOnlyItsPreviousMessage) {
   EXPECT_EQ(count_moves(queue, 64), 6);
 }
 
-TEST(ByteQueue, CompactsOnlyShortContent) {
-  BufferPool pool;
-  ByteQueue queue(pool);
-  queue.append(Bytes(record_size, 1));
-  queue.append(Bytes(100, 2));
-  const uint8_t* buffer_start = queue.get_bytes().data();
-  queue.consume(record_size / 2);
-  queue.compact_short_content();
-  EXPECT_EQ(queue.get_bytes().data(), buffer_start + record_size / 2);
-  queue.consume(record_size / 2);
-  queue.compact_short_content();
-  EXPECT_EQ(queue.get_bytes().data(), buffer_start);
-  EXPECT_TRUE(std::ranges::equal(queue.get_bytes(), Bytes(100, 2)));
-}
-
 }  // namespace
 }  // namespace fencevol
