@@ -1,5 +1,6 @@
 """After `pair retire`, the cluster works without the targets of that pair."""
 
+import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +10,6 @@ from attachments import attach_export, open_refused_export
 from clients import open_disk, run_qemu_io
 from harness import MIB, wait_until
 from test_added_monitors import count_monitors
-from test_disk_moves import get_live_bytes
 from test_old_disks import start_nodes
 from test_pairs import get_targets
 from verifying_load import run_load
@@ -104,17 +104,34 @@ def test_process_whose_writes_only_the_retired_pair_recorded_is_refused(cluster)
         assert handle.pread(4096, 0) == b"\7" * 4096
 
 
+def interrupt_move(cluster):
+    """Cuts the power of the mover and of pair 2. Returns False if the copy has come too far."""
+
+    def count_appended_bytes():
+        shards = json.loads(cluster.run_cli("statistics"))[4]["shards"]
+        return sum(shard["appended_bytes"] for shard in shards)
+
+    host = cluster.hosts[0]
+    first_count = count_appended_bytes()
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(cluster.try_cli, "disk", "move", "vm", "--pair", 2)
+        wait_until(lambda: count_appended_bytes() > first_count + 2 * MIB, "the copy has begun")
+        host.pause_process()
+        if count_appended_bytes() < first_count + 100 * MIB:
+            cluster.cut_power([host, *get_targets(cluster, 2)])
+            return True
+        host.resume_process()
+    cluster.run_cli("disk", "move", "vm", "--pair", 1)
+    return False
+
+
 def test_unsettled_copy_from_a_retired_pair_is_kept_under_another_name(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1, pair_count=3, store_size="256M")
     host = cluster.hosts[0]
     cluster.run_cli("disk", "create", "vm", "--size", "128M", "--pair", 1)
     run_qemu_io(host, "vm", "write -P 7 0 128M")
-    with ThreadPoolExecutor(1) as executor:
-        move = executor.submit(cluster.try_cli, "disk", "move", "vm", "--pair", 2)
-        wait_until(lambda: get_live_bytes(cluster, 2) > 2 * MIB, "the copy has begun")
-        cluster.cut_power([host, *get_targets(cluster, 2)])
-        move.result()
+    wait_until(lambda: interrupt_move(cluster), "the move is interrupted during its copy")
     host.start_process()
     cluster.run_cli("disk", "delete", "vm")
     retire_second_pair(cluster)
