@@ -202,10 +202,13 @@ def test_fence_before_the_restart_loses_the_write_and_spares_the_newer_one(clust
 
 def test_drain_does_not_wait_for_a_former_primary(cluster):
     host = cluster.hosts[0]
+    cluster.run_cli("target", "drain", "target-0")  # target-1 becomes the primary of every shard.
     export, _handle = attach_and_write(host, cluster.create_disk())
     host.kill_process()
     cluster.run_cli("host", "fence", host.name)
-    cluster.run_cli("target", "drain", "target-0")  # The primary of the metadata and of the disk.
+    cluster.run_cli("target", "undrain", "target-0")
+    cluster.wait_for_health("redundant")
+    cluster.run_cli("target", "drain", "target-1")
     host.start_process()
     assert "may have lost writes" in open_refused_export(host, export)
     (event,) = cluster.list_events("crash_drain_failed")
