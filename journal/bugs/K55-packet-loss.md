@@ -65,7 +65,8 @@ Random loss for 25 s, with a shared disk that three hosts write, on a busy machi
 | 50% | 0 | 0 |
 | 60% | 1, after 1.9 s | 0 |
 
-Resumed heartbeats were added as evidence after that fence. The earlier code was not run beside these.
+Resumed heartbeats were added as evidence after that fence. Then 1 of 6 runs at 60% toward all nodes had a fence, for 1.5 s of silence toward the monitors, which looks like a death.
+The other 18, at 50% or toward the targets only, had none. The earlier code was not run beside these.
 
 A further TCP connection to each target, only for pings, was not built. Pings do wait behind data, but every byte that arrives keeps the last ping valid, and another connection loses as many segments.
 Datagrams would survive more loss, at the price of a second port and a second kind of authentication. They would not serve the waiters, who need the data connection.
