@@ -13,6 +13,7 @@ add_executable(fencevol-bench-rbd EXCLUDE_FROM_ALL main.cpp rbd_back_end.cpp)
 target_link_libraries(fencevol-bench-rbd fencevol_bench CLI11::CLI11 rbd rados)
 
 add_subdirectory(components/application)
+add_subdirectory(components/network)
 add_subdirectory(components/restart)
 add_subdirectory(components/runtime)
 add_subdirectory(components/store)

@@ -1,12 +1,15 @@
-"""Which nodes run on which machine, and the configuration file that says so."""
+"""The options of a run: which nodes run on which machine, and the configuration that says so."""
 
 import argparse
 import random
+import signal
 from dataclasses import dataclass
 from pathlib import Path
 
 # Offsets from --port. The nodes have the ports after these.
 BARRIER_PORT_OFFSET, ECHO_PORT_OFFSET, RELAY_PORT_OFFSET, NODE_PORT_OFFSET = range(4)
+# A series of rates ends after this many consecutive steps with a backlog.
+MAX_OVERLOADED_STEP_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -15,6 +18,33 @@ class Node:
     name: str
     machine: str
     port: int
+
+
+def add_common_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--machine", required=True, help="the name or address of this machine")
+    add("--target-machines", nargs="+", required=True, help="two for each pair")
+    add("--host-machines", nargs="+", required=True)
+    add("--coordinator", required=True, help="prints the results, and loads the shared disk")
+    add("--hosts-per-machine", type=int, default=8)
+    add("--port", type=int, default=7400, help="the first port; each node has its own")
+    add("--bin", type=Path, default=Path("build/bin"))
+    add("--output-directory", type=Path, required=True, help="for the logs and the results")
+    add("--rates", type=int, nargs="+", default=[150_000], help="ops/s of each step")
+    add("--duration", type=float, default=60, help="seconds of each step")
+    add("--max-p99", type=float, default=500, help="ms; a step with slower writes is overloaded")
+    add("--timeout", type=int, default=600, help="seconds for the whole run")
+
+
+def exit_on_signals(timeout_seconds: int) -> None:
+    """Raises SystemExit at SIGTERM or at the timeout, so that the caller stops its processes."""
+
+    def raise_exit(number: int, _: object) -> None:
+        raise SystemExit("--timeout has expired" if number == signal.SIGALRM else "terminated")
+
+    for signal_number in (signal.SIGALRM, signal.SIGTERM):
+        signal.signal(signal_number, raise_exit)
+    signal.alarm(timeout_seconds)
 
 
 def list_nodes(options: argparse.Namespace) -> list[Node]:

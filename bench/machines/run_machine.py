@@ -7,7 +7,6 @@ results. docs/reference/benchmarks.md describes the method.
 
 import argparse
 import json
-import signal
 import statistics
 import subprocess
 import time
@@ -23,36 +22,24 @@ from machine_processes import Load, Machine
 
 FAULT_DELAY_SECONDS = 1
 COMMAND_STEP_SECONDS = 5
-MAX_OVERLOADED_STEP_COUNT = 2
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
+    layout.add_common_options(parser)
     add = parser.add_argument
-    add("--machine", required=True, help="the name or address of this machine")
     add("--monitor-machines", nargs="+", required=True)
-    add("--target-machines", nargs="+", required=True, help="two for each pair")
-    add("--host-machines", nargs="+", required=True)
-    add("--coordinator", required=True, help="the machine that also loads the shared disk")
-    add("--hosts-per-machine", type=int, default=8)
-    add("--port", type=int, default=7400, help="the first port; each node has its own")
-    add("--bin", type=Path, default=Path("build/bin"))
     add("--key-directory", type=Path, required=True, help="cluster.key and the top of cluster.toml")
     add("--directory", type=Path, required=True, help="a new directory for the stores")
-    add("--output-directory", type=Path, required=True, help="for the logs and steps.jsonl")
     add("--disks", type=int, default=2400)
     add("--working-set", default="8G")
     add("--shared-fraction", type=float, default=0.03)
     add("--balance", action="store_true", help="place the disks by their known request rates")
-    add("--rebalance", action="store_true", help="run `pair balance` after the warm-up")
+    add("--rebalance", action="store_true", help="repeat the steps after `pair balance`")
     add("--shared-rates", type=int, nargs="+", help="ops/s of the shared disk in each step")
-    add("--rates", type=int, nargs="+", default=[150_000], help="ops/s of each step")
     add("--warmup", type=float, default=10, help="seconds at the first rate")
-    add("--duration", type=float, default=60, help="seconds of each step")
-    add("--max-p99", type=float, default=500, help="ms; a step with slower writes is overloaded")
     add("--faults", action="store_true", help="kill nodes at the last rate without an overload")
     add("--verify", action="store_true", help="restart the hosts and read everything back")
-    add("--timeout", type=int, default=600, help="seconds for the whole run")
     options = parser.parse_args()
     default_rates = [rate * options.shared_fraction for rate in options.rates]
     shared_rates = options.shared_rates or default_rates
@@ -65,7 +52,8 @@ def parse_arguments() -> argparse.Namespace:
 def summarize_phase(phase: dict[str, Any]) -> dict[str, float]:
     latencies = phase["latency_ms"]
     summary = {"ops/s": phase["achieved_rate"], "dropped": phase["dropped_count"]}
-    summary |= {key: latencies.get("saved_write", {}).get(key) for key in ("p50", "p90", "p99")}
+    percentiles = ("p50", "p90", "p99", "p99.9")
+    summary |= {key: latencies.get("saved_write", {}).get(key) for key in percentiles}
     summary["stall"] = phase["longest_stall_ms"]
     summary["lag_p99"] = latencies.get("scheduling_lag", {}).get("p99")
     summary["migration"] = latencies.get("migration_pause", {}).get("max")
@@ -173,24 +161,24 @@ class Run:
                 raise subprocess.CalledProcessError(exit_status, command)
             has_ended = self.barrier.wait_for_machines(exit_status == 0, any)
 
-    def run_rates(self) -> Load:
+    def run_rates(self, name: str) -> Load:
         """Returns the last load that was sustained, or else the first."""
         sustained_load: Load = self.options.steps[0]
         overloaded_count = 0
-        self.run_step("warm-up", sustained_load, self.options.warmup)
-        if self.options.rebalance:
-            job_count = len(self.options.target_machines)
-            arguments = ["pair", "balance", "--interval", "5s", "--jobs", str(job_count)]
-            self.run_steps_during_command("pair balance", sustained_load, *arguments)
         for load in self.options.steps:
-            if self.run_step("load", load, self.options.duration):
+            if self.run_step(name, load, self.options.duration):
                 sustained_load, overloaded_count = load, 0
                 continue
             self.run_action("drain")
             overloaded_count += 1
-            if overloaded_count == MAX_OVERLOADED_STEP_COUNT:
+            if overloaded_count == layout.MAX_OVERLOADED_STEP_COUNT:
                 break
         return sustained_load
+
+    def balance_pairs(self) -> None:
+        job_count = len(self.options.target_machines)
+        arguments = ["pair", "balance", "--jobs", str(job_count)]
+        self.run_steps_during_command("pair balance", self.options.steps[0], *arguments)
 
     def recover_nodes(self, load: Load) -> None:
         """Restarts the killed nodes, and continues the load until the cluster is healthy."""
@@ -234,7 +222,11 @@ class Run:
             machine.start_private_generator()
             machine.receive_answers(["private"])
         self.finish_phase("create, open and prefill")
-        sustained_load = self.run_rates()
+        self.run_step("warm-up", self.options.steps[0], self.options.warmup)
+        sustained_load = self.run_rates("load")
+        if self.options.rebalance:
+            self.balance_pairs()
+            sustained_load = self.run_rates("balanced load")
         if self.options.faults:
             self.run_faults(sustained_load)
         self.run_action("drain")
@@ -257,15 +249,9 @@ class Run:
         self.finish_phase("PASSED")
 
 
-def raise_exit(signal_number: int, _: object) -> None:
-    raise SystemExit("--timeout has expired" if signal_number == signal.SIGALRM else "terminated")
-
-
 def main() -> None:
     options = parse_arguments()
-    for signal_number in (signal.SIGALRM, signal.SIGTERM):
-        signal.signal(signal_number, raise_exit)
-    signal.alarm(options.timeout)
+    layout.exit_on_signals(options.timeout)
     machine = Machine(options)
     try:
         Run(options, machine).run_phases()

@@ -39,5 +39,5 @@ def test_two_machines_run_and_verify_the_load(unstarted_cluster):
     assert "PASSED" in outputs[0]
     lines = (directory / str(machines[0]) / "steps.jsonl").read_text().splitlines()
     step = json.loads(lines[-1])
-    assert step["name"] == "load"
+    assert step["name"] == "balanced load"
     assert [len(step["roles"][role]["ops/s"]) for role in ("private", "shared")] == [2, 1]
