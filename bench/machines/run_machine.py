@@ -225,6 +225,7 @@ class Run:
         self.run_step("warm-up", self.options.steps[0], self.options.warmup)
         sustained_load = self.run_rates("load")
         if self.options.rebalance:
+            self.recover_nodes(self.options.steps[0])
             self.balance_pairs()
             sustained_load = self.run_rates("balanced load")
         if self.options.faults:

@@ -12,6 +12,8 @@ constexpr double max_fill_fraction = 0.85;
 constexpr double min_bytes_per_disk = gibibyte;
 constexpr double min_requests_per_pair = 2000;
 constexpr double max_balanced_rate_ratio = 1.05;
+// The highest result of rank_condition() for a pair that is open and accepts writes.
+constexpr int max_source_rank = 2;
 
 double get_fill_fraction(const PairUsage& pair) {
   return static_cast<double>(pair.live_bytes) /
@@ -124,21 +126,27 @@ std::vector<PlannedMove> plan_moves(const std::vector<PairUsage>& pairs,
       candidates[disks[index].pair].emplace(disks[index].request_rate, index);
     }
   }
-  // Full, closed and degraded pairs take no part.
+  // A full or degraded pair receives no disk. It is still a source, because an overload can be what
+  // keeps it degraded.
+  std::vector<size_t> sources;
   std::vector<size_t> destinations;
-  double total_rate = 0;
   for (size_t index = 0; index < pairs.size(); ++index) {
+    if (rank_condition(pairs[index]) <= max_source_rank) {
+      sources.push_back(index);
+    }
     if (can_receive_disk(pairs[index], 0)) {
       destinations.push_back(index);
-      total_rate += rates[index];
     }
   }
   const auto get_rate = [&rates](size_t pair) { return rates[pair]; };
   std::vector<PlannedMove> moves;
-  for (std::vector<size_t> sources = destinations; !sources.empty();) {
+  while (!sources.empty() && !destinations.empty()) {
     const size_t source = std::ranges::max(sources, {}, get_rate);
     const size_t destination = std::ranges::min(destinations, {}, get_rate);
-    const double mean_rate = total_rate / static_cast<double>(destinations.size());
+    double mean_rate = 0;
+    for (const size_t pair : destinations) {
+      mean_rate += rates[pair] / static_cast<double>(destinations.size());
+    }
     // The busiest disk that leaves the destination no busier than the source.
     auto disk = candidates[source].upper_bound((rates[source] - rates[destination]) / 2);
     if (rates[source] <= max_balanced_rate_ratio * mean_rate ||

@@ -101,6 +101,20 @@ TEST_F(MovePlanTest, IgnoresSmallDifferencesIdleDisksAndASoleBusyDisk) {
   EXPECT_EQ(apply_plan(), 0);
 }
 
+TEST_F(MovePlanTest, RelievesADegradedOrFullPairButNotAnUnavailableOne) {
+  add_disks(12, 0, 100);
+  pairs[0].health = HealthState::unavailable;
+  EXPECT_EQ(apply_plan(), 0);
+  pairs[0].health = HealthState::degraded;
+  EXPECT_EQ(apply_plan(), 8);
+  add_disks(6, 1, 100);
+  pairs[1].live_bytes = 850 * gibibyte;
+  EXPECT_EQ(apply_plan(), 3);
+  EXPECT_EQ(sum_pair_rates(disks, pairs.size()), (std::vector<double>{400, 700, 700}));
+  pairs[2].health = HealthState::degraded;
+  EXPECT_EQ(apply_plan(), 0);
+}
+
 TEST_F(MovePlanTest, MovesNothingToAFullClosedOrDegradedPair) {
   add_disks(10, 0, 100);
   pairs[1].live_bytes = 850 * gibibyte;
