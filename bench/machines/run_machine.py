@@ -105,9 +105,8 @@ class Run:
                 for key, value in values.items():
                     roles[role][key].append(value)
         achieved_rate = sum(roles["private"]["ops/s"] + roles["shared"]["ops/s"])
-        is_sustained = achieved_rate >= 0.99 * rate and (
-            statistics.median(roles["private"]["p99"] or [0]) <= self.options.max_p99
-        )
+        p99 = max(statistics.median(roles[role]["p99"] or [0]) for role in ("private", "shared"))
+        is_sustained = achieved_rate >= 0.99 * rate and p99 <= self.options.max_p99
         print(f"{name}: {achieved_rate:.0f} of {rate} ops/s{'' if is_sustained else ', BACKLOG'}")
         for role, columns in sorted(roles.items()):
             cells = [
@@ -175,11 +174,6 @@ class Run:
                 break
         return sustained_load
 
-    def balance_pairs(self) -> None:
-        job_count = len(self.options.target_machines)
-        arguments = ["pair", "balance", "--jobs", str(job_count)]
-        self.run_steps_during_command("pair balance", self.options.steps[0], *arguments)
-
     def recover_nodes(self, load: Load) -> None:
         """Restarts the killed nodes, and continues the load until the cluster is healthy."""
         self.machine.start_stopped_nodes("monitor", "target", "host")
@@ -226,7 +220,7 @@ class Run:
         sustained_load = self.run_rates("load")
         if self.options.rebalance:
             self.recover_nodes(self.options.steps[0])
-            self.balance_pairs()
+            self.run_steps_during_command("pair balance", self.options.steps[0], "pair", "balance")
             sustained_load = self.run_rates("balanced load")
         if self.options.faults:
             self.run_faults(sustained_load)
