@@ -67,7 +67,11 @@ void recreate_disks(const ClusterCommands& commands, const std::string& name_pre
     add_disk(state.shared_disk_name, state.shared_disk_size, is_reused);
   }
   commands.delete_disks({obsolete_names.begin(), obsolete_names.end()});
-  for (auto& [options, names] : new_names) {
+  // A pair creates one batch at a time, so concurrent generators use different orders.
+  std::vector<std::pair<decltype(new_names)::key_type, std::vector<std::string>>> batches(
+      new_names.begin(), new_names.end());
+  std::ranges::shuffle(batches, std::mt19937_64(std::hash<std::string>{}(name_prefix)));
+  for (auto& [options, names] : batches) {
     // `disk create` keeps consecutive names in one pair, and the busy disks are consecutive.
     std::ranges::shuffle(names, std::mt19937_64(state.seed));
     const auto& [size, is_shared, pair_index] = options;
