@@ -5,7 +5,7 @@
   bench/plot_results.py timeline timeline.json failover.svg
   bench/plot_results.py extract-latency LABEL run.json... >> latency.csv
   bench/plot_results.py latency latency.csv latency.svg
-  bench/plot_results.py extract-scaling steps.jsonl... > scaling.csv
+  bench/plot_results.py extract-scaling LABEL steps.jsonl... >> scaling.csv
   bench/plot_results.py scaling scaling.csv scaling.svg
 
 An extract is under 2,000 characters, so it can be kept beside its plot. Only drawing needs
@@ -173,33 +173,39 @@ def draw_latency(rows: list[list[str]]) -> Any:
     return figure
 
 
-def extract_scaling(lines: list[str]) -> list[int]:
-    """Returns the number of pairs of one run of bench/machines, and its highest sustained rate."""
-    steps = [step for step in map(json.loads, lines) if step["name"] == "load"]
-    rates = [step["rate"] for step in steps if step["is_sustained"]]
-    return [len(steps[0]["machines"]["target"]) // 2, max(rates, default=0)]
+def extract_scaling(label: str, lines: list[str]) -> list[tuple[str, int, int]]:
+    """Returns a row for each series of steps in one run of bench/machines.
+
+    A row has the label, the number of pairs, and the highest sustained rate.
+    """
+    rows = []
+    for name, suffix in [("load", ""), ("balanced load", " after pair balance")]:
+        if steps := [step for step in map(json.loads, lines) if step["name"] == name]:
+            rate = max((step["rate"] for step in steps if step["is_sustained"]), default=0)
+            rows.append((label + suffix, len(steps[0]["machines"]["target"]) // 2, rate))
+    return rows
 
 
 def draw_scaling(rows: list[list[str]]) -> Any:
-    figure, (total_axis, pair_axis) = create_figure(1, 2, figsize=(8, 3.2))
-    rates_by_count: dict[int, list[float]] = defaultdict(list)
-    for count, rate in sorted((int(count), int(rate)) for count, rate in rows):
-        rates_by_count[count].append(rate / 1000)
-    counts = list(rates_by_count)
-    single_rate = statistics.mean(rates_by_count[1])
-    for axis, divisors in [(total_axis, [1] * len(counts)), (pair_axis, counts)]:
-        means, goals = [], []
-        for count, divisor in zip(counts, divisors):
-            rates = [rate / divisor for rate in rates_by_count[count]]
-            axis.plot([count] * len(rates), rates, ".", color="C0", alpha=0.4)
-            means.append(statistics.mean(rates))
-            goals.append(LINEARITY_TARGET * single_rate * count / divisor)
-        axis.plot(counts, means, color="C0", label="mean of the clusters")
-        axis.plot(counts, goals, "--", color="gray", label=f"{LINEARITY_TARGET} of linear")
-        axis.set(xlabel="pairs", xticks=counts, ylim=(0, None))
-    total_axis.set_ylabel("1,000 ops/s without a backlog")
-    pair_axis.set_ylabel("the same for each pair")
-    total_axis.legend()
+    figure, (rate_axis, ratio_axis) = create_figure(1, 2, figsize=(9, 3.4))
+    series: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for label, pair_count, rate in sorted(rows, key=lambda row: (row[0], int(row[1]))):
+        series[label][int(pair_count)].append(int(rate) / 1000)
+    for index, (label, rates_by_count) in enumerate(series.items()):
+        counts, color = list(rates_by_count), f"C{index}"
+        linear_rates = [statistics.mean(rates_by_count[1]) * count for count in counts]
+        for axis, divisors in [(rate_axis, [1.0] * len(counts)), (ratio_axis, linear_rates)]:
+            means = []
+            for count, divisor in zip(counts, divisors):
+                values = [rate / divisor for rate in rates_by_count[count]]
+                axis.plot([count] * len(values), values, ".", color=color, alpha=0.4)
+                means.append(statistics.mean(values))
+            axis.plot(counts, means, color=color, label=label)
+            axis.set(xlabel="pairs", xticks=counts)
+    ratio_axis.axhline(LINEARITY_TARGET, linestyle="--", color="gray")
+    rate_axis.set(ylabel="1,000 ops/s without a backlog", ylim=(0, None))
+    ratio_axis.set(ylabel=f"fraction of linear; the goal is {LINEARITY_TARGET}", ylim=(0, None))
+    ratio_axis.legend(loc="lower left")
     return figure
 
 
@@ -213,7 +219,8 @@ def parse_arguments() -> argparse.Namespace:
     command = commands.add_parser("extract-latency", help="print one CSV row for each run")
     command.add_argument("label", help="the version; each label is one line of the plot")
     command.add_argument("results", type=Path, nargs="+")
-    command = commands.add_parser("extract-scaling", help="print one CSV row for each cluster")
+    command = commands.add_parser("extract-scaling", help="print CSV rows for each cluster")
+    command.add_argument("label")
     command.add_argument("results", type=Path, nargs="+")
     subjects = {
         "timeline": "saved writes against time",
@@ -239,7 +246,9 @@ def main() -> None:
         )
     elif arguments.command == "extract-scaling":
         csv.writer(sys.stdout, lineterminator="\n").writerows(
-            sorted(extract_scaling(path.read_text().splitlines()) for path in arguments.results)
+            row
+            for path in arguments.results
+            for row in extract_scaling(arguments.label, path.read_text().splitlines())
         )
     else:
         text = arguments.extract.read_text()
