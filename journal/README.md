@@ -101,6 +101,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [separate-machines](separate-machines.md): The fleet job over a slow network, and a false exclusion there
 - [heartbeat-batches](heartbeat-batches.md): One connection for the heartbeats of all pairs, and fewer pings
 - [scale-out](scale-out.md): The rate of 1 to 32 pairs on separate machines, and what limits it
+- [equal-pairs](equal-pairs.md): Scaling on pairs with equal links, and 1,024 hosts on 32 pairs beside plain TCP
 
 ## Tools and packaging
 
