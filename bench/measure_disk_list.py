@@ -10,19 +10,24 @@ import multiprocessing
 import shutil
 from pathlib import Path
 
+import nbd
+
 from time_operations import FENCEVOL, MEBIBYTE, Cluster, print_duration, run_command
 
 BLOCK_SIZE = 4096
-HOST_COUNT = 2
 WRITER_COUNT = 8
+QUEUE_DEPTH = 64
 CREATION_BATCH_SIZE = 5000
 
 
-def fill_disk(cluster: Cluster, name: str, extent_count: int) -> None:
-    data = b"\1" * BLOCK_SIZE
-    with cluster.open_disk(0, name) as handle:
-        for index in range(extent_count):
-            handle.pwrite(data, index * MEBIBYTE)
+def fill_disk(cluster: Cluster, host_index: int, name: str, extent_count: int) -> None:
+    data = nbd.Buffer.from_bytearray(bytearray(b"\1" * BLOCK_SIZE))
+    with cluster.open_disk(host_index, name) as handle:
+        for start in range(0, extent_count, QUEUE_DEPTH):
+            indexes = range(start, min(start + QUEUE_DEPTH, extent_count))
+            for cookie in [handle.aio_pwrite(data, index * MEBIBYTE) for index in indexes]:
+                while not handle.aio_command_completed(cookie):
+                    handle.poll(-1)
         handle.flush()
 
 
@@ -40,23 +45,25 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="must not exist")
     parser.add_argument("--disk-count", type=int, default=40000)
     parser.add_argument("--extent-count", type=int, default=16, help="of each disk")
-    parser.add_argument("--pairs", type=int, default=4)
+    parser.add_argument("--disk-size", default="3G")
+    parser.add_argument("--pairs", type=int, default=4, help="and hosts")
     options = parser.parse_args()
     if options.directory.exists():
         parser.error(f"directory {options.directory} exists")
     cluster = Cluster(options.directory.resolve())
-    block_count = options.disk_count * (options.extent_count + 8) // options.pairs
-    run_command(FENCEVOL, "cluster", "up", "--dir", cluster.directory, "--hosts", HOST_COUNT,
-                "--pairs", options.pairs, "--set=host.cache_size=256M",
+    block_count = options.disk_count * (options.extent_count * 17 // 16 + 8) // options.pairs
+    run_command(FENCEVOL, "cluster", "up", "--dir", cluster.directory, "--hosts", options.pairs,
+                "--pairs", options.pairs, "--set=host.cache_size=256M", "--size=64T",
                 "--store-size", (block_count * BLOCK_SIZE * 3 // 2 // MEBIBYTE + 256) * MEBIBYTE)
     try:
         names = [f"vm-{index}" for index in range(options.disk_count)]
         for start in range(0, len(names), CREATION_BATCH_SIZE):
             batch = names[start:start + CREATION_BATCH_SIZE]
-            cluster.run_command("disk", "create", *batch, "--size", "3G")
+            cluster.run_command("disk", "create", *batch, "--size", options.disk_size)
         time_listing(cluster, len(names), 0)
         with multiprocessing.Pool(WRITER_COUNT) as pool:
-            pool.starmap(fill_disk, [(cluster, name, options.extent_count) for name in names])
+            pool.starmap(fill_disk, [(cluster, index % options.pairs, name, options.extent_count)
+                                     for index, name in enumerate(names)])
         time_listing(cluster, len(names), options.extent_count)
     finally:
         run_command(FENCEVOL, "cluster", "destroy", "--dir", cluster.directory)

@@ -74,8 +74,10 @@ def check_content(cluster: Cluster, name: str, size: int, data: bytes) -> None:
 def measure_streams(cluster: Cluster, name: str, size: int, data: bytes) -> None:
     def time_stream(label: str, *export_arguments: str) -> None:
         script = '"$0" --config "$1" snapshot export --quiet "${@:2}" | "$0" --config "$1" '
+        # As at a second site, another host imports.
+        import_words = "snapshot import --quiet --host host-1 copy"
         start_time = time.monotonic()
-        run_command("bash", "-o", "pipefail", "-c", script + "snapshot import --quiet copy",
+        run_command("bash", "-o", "pipefail", "-c", script + import_words,
                     FENCEVOL, cluster.directory / "cluster.toml", *export_arguments)
         print(f"{name + ': ' + label:<52} {time.monotonic() - start_time:8.3f} s", flush=True)
 
@@ -89,6 +91,26 @@ def measure_streams(cluster: Cluster, name: str, size: int, data: bytes) -> None
     check_content(cluster, "copy", size, data)
     cluster.run_command("snapshot", "delete", f"{name}@changed", "copy@1", "copy@changed")
     cluster.run_command("disk", "delete", "copy")
+
+
+def fill_disk(cluster: Cluster, name: str, size: int, data: bytes) -> None:
+    with cluster.open_disk(VM_HOST, name) as handle:
+        for offset in range(0, size, MIB):
+            handle.pwrite(data, offset)
+
+
+def measure_overwritten_disk(cluster: Cluster, name: str, size: int, data: bytes) -> None:
+    """Each command frees `size` bytes. The disk has `data` and the snapshot 1, also afterwards."""
+    fill_disk(cluster, name, size, os.urandom(MIB))
+    time_command(cluster, f"{name}: rollback, all overwritten", "snapshot", "rollback", f"{name}@1")
+    check_content(cluster, name, size, data)
+    fill_disk(cluster, name, size, os.urandom(MIB))
+    cluster.run_command("snapshot", "create", f"{name}@hidden")
+    fill_disk(cluster, name, size, data)
+    time_command(cluster, f"{name}: delete, all overwritten", "snapshot", "delete",
+                 f"{name}@hidden")
+    check_content(cluster, name, size, data)
+    cluster.run_command("snapshot", "rollback", f"{name}@1")
 
 
 def boot_clone(cluster: Cluster, size: int, data: bytes, index: int, name: str) -> None:
@@ -109,9 +131,7 @@ def measure_boots(cluster: Cluster, clones: list[str], size: int, data: bytes) -
 def measure_disk(cluster: Cluster, size: int, clone_count: int) -> None:
     name, data = f"disk-{size // MIB}M", os.urandom(MIB)
     cluster.run_command("disk", "create", name, "--size", size)
-    with cluster.open_disk(VM_HOST, name) as handle:
-        for offset in range(0, size, MIB):
-            handle.pwrite(data, offset)
+    fill_disk(cluster, name, size, data)
     pipe, client_pipe = multiprocessing.Pipe()
     process = multiprocessing.Process(target=run_client, args=(cluster, name, client_pipe))
     process.start()
@@ -128,6 +148,7 @@ def measure_disk(cluster: Cluster, size: int, clone_count: int) -> None:
         process.join()
     snapshot, image_path = f"{name}@1", cluster.directory / "image"
     time_command(cluster, f"{name}: rollback", "snapshot", "rollback", snapshot)
+    measure_overwritten_disk(cluster, name, size, data)
     time_command(cluster, f"{name}: export", "disk", "export", snapshot, image_path, "--quiet")
     image_path.unlink()
     time_command(cluster, f"{name}: full copy", "disk", "clone", snapshot, "copy", "--full")
@@ -159,7 +180,7 @@ def main() -> None:
         parser.error(f"directory {options.directory} exists")
     cluster = Cluster(options.directory.resolve())
     run_command(FENCEVOL, "cluster", "up", "--dir", cluster.directory, "--hosts", 2, "--store-size",
-                (3 * options.large_size_mib + 512) * MIB, "--set=host.cache_size=256M")
+                (4 * options.large_size_mib + 512) * MIB, "--set=host.cache_size=256M")
     try:
         measure_disk(cluster, 32 * MIB, 1)
         measure_disk(cluster, options.large_size_mib * MIB, options.clone_count)

@@ -1,4 +1,4 @@
-"""Runs the commands of docs/guide/backups.md."""
+"""Runs the commands of docs/guide/backups.md and of other guides."""
 
 import re
 import subprocess
@@ -8,18 +8,26 @@ from harness import FENCEVOL, REPOSITORY, Cluster, run_command
 from manual import replace_socket_path
 
 
-def run_manual_step(
-    cluster: Cluster, disk: str, step_index: int, directory: Path, keeps_snapshots: bool = False
-) -> None:
-    text = (REPOSITORY / "docs/guide/backups.md").read_text()
-    script = re.findall(r"```sh\n(.*?)```", text, re.DOTALL)[step_index]
-    script = replace_socket_path(script.replace("vm-1@", f"{disk}@"), cluster.hosts[1].socket_path)
-    if keeps_snapshots:
-        script = script.replace("fencevol snapshot delete", "true")
+def read_guide_script(page: str, index: int) -> str:
+    text = (REPOSITORY / f"docs/guide/{page}.md").read_text()
+    return str(re.findall(r"```sh\n(.*?)```", text, re.DOTALL)[index])
+
+
+def run_guide_script(cluster: Cluster, script: str, directory: Path) -> None:
+    script = replace_socket_path(script, cluster.hosts[1].socket_path)
     prologue = 'program=$1 config=$2; fencevol() { "$program" "$@" --config "$config"; }'
     arguments = [FENCEVOL, cluster.config_path]
     subprocess.run(["sh", "-ec", f"{prologue}\n{script}", "sh", *arguments], cwd=directory,
                    check=True)
+
+
+def run_manual_step(
+    cluster: Cluster, disk: str, step_index: int, directory: Path, keeps_snapshots: bool = False
+) -> None:
+    script = read_guide_script("backups", step_index).replace("vm-1@", f"{disk}@")
+    if keeps_snapshots:
+        script = script.replace("fencevol snapshot delete", "true")
+    run_guide_script(cluster, script, directory)
 
 
 def copy_through_pipe(cluster: Cluster, snapshot: str, disk: str, *export_options: str) -> None:
