@@ -8,6 +8,7 @@
 namespace fencevol {
 namespace {
 
+constexpr size_t checkpoint_step_block_count = 8;
 constexpr uint64_t min_ring_block_count = 4;
 constexpr uint64_t cache_size_per_ring_block = 16 * block_size;
 // A store accepts about this fraction of its capacity as metadata beyond its quotas.
@@ -274,13 +275,16 @@ Task<> Journal::write_in_place() {
   record_checkpoint(end, count);
 }
 
+bool Journal::is_checkpoint_urgent() const {
+  return 2 * (end_position_ - replay_position_) > ring_.size() * journal_payload_size ||
+         !space_waiters_.empty();
+}
+
 void Journal::schedule_checkpoint() {
   if (replay_position_ == end_position_) {
     return;
   }
-  const bool is_half_full =
-      2 * (end_position_ - replay_position_) > ring_.size() * journal_payload_size;
-  if (!is_checkpoint_running_ && (is_half_full || !space_waiters_.empty())) {
+  if (!is_checkpoint_running_ && is_checkpoint_urgent()) {
     checkpoint_timer_->start(0s);
   } else if (!checkpoint_timer_->is_pending()) {
     // With a fixed delay, hosts that became busy together would write in place together for ever.
@@ -291,7 +295,26 @@ void Journal::schedule_checkpoint() {
 }
 
 void Journal::start_checkpoint() {
-  if (std::exchange(is_checkpoint_running_, true)) {
+  if (!std::exchange(is_checkpoint_running_, true)) {
+    continue_checkpoint(0);
+  }
+}
+
+// The journal commits of all hosts wait behind the blocks that one host writes in place, so those
+// are sent in steps. The last step has all remaining blocks, and those that were changed again.
+void Journal::continue_checkpoint(BlockIndex first_block) {
+  std::vector<BlockIndex> blocks;
+  auto next = intent_blocks_.lower_bound(first_block);
+  while (next != intent_blocks_.end() && blocks.size() < checkpoint_step_block_count) {
+    blocks.push_back(*next++);
+  }
+  if (next != intent_blocks_.end() && !is_checkpoint_urgent()) {
+    for (const BlockIndex block : blocks) {
+      if (try_clear_write_intent(block, /*writes_through=*/true)) {
+        intent_blocks_.erase(block);
+      }
+    }
+    volume_.flush(*journal_group_, [this, last = blocks.back()] { continue_checkpoint(last + 1); });
     return;
   }
   clear_write_intents();
@@ -313,7 +336,7 @@ void Journal::clear_write_intent(BlockIndex block) {
 
 // A cached block has every change, and the next deferred one sets the intent again. A block that a
 // request has pinned, or whose exclusive lock is gone, keeps its intent, which is always safe.
-bool Journal::try_clear_write_intent(BlockIndex block) {
+bool Journal::try_clear_write_intent(BlockIndex block, bool writes_through) {
   BlockPin pin = volume_.try_pin_block(block, LockMode::exclusive);
   if (!pin) {
     return !volume_.try_pin_block(block, LockMode::shared);
@@ -321,6 +344,9 @@ bool Journal::try_clear_write_intent(BlockIndex block) {
   MetadataBlockHeader header = get_block_header(pin.get_bytes());
   if (std::exchange(header.intent, {}) == intent_) {
     set_block_header(pin.modify_bytes(*metadata_group_), header);
+    if (writes_through) {
+      volume_.write_through(std::array{block});
+    }
   }
   return true;
 }

@@ -123,11 +123,13 @@ class Journal {
   void grant_space();
   JournalPosition append_record(ByteView record);
   void schedule_checkpoint();
+  bool is_checkpoint_urgent() const;
   void start_checkpoint();
+  void continue_checkpoint(BlockIndex first_block);
   void record_checkpoint(JournalPosition position, uint64_t transaction_count);
   void clear_write_intents();
   // Returns false if a later attempt may succeed.
-  bool try_clear_write_intent(BlockIndex block);
+  bool try_clear_write_intent(BlockIndex block, bool writes_through = false);
   Task<Status> pin_ring_block(BlockIndex block, BlockPin& output);
   Task<> flush_ring();
 

@@ -232,6 +232,47 @@ TEST_F(JournalTest, TransactionsAreWrittenInPlaceAfterTheDirtyTimeout) {
   EXPECT_EQ(StorageCopy(*logs[0]).get_counter(0), 5);
 }
 
+TEST_F(JournalTest, ACheckpointOfManyBlocksIsCommittedInSteps) {
+  constexpr BlockIndex first_block = block_count;  // The earlier ones already have the intent.
+  constexpr BlockIndex changed_count = 100;
+  open_journal();
+  const auto change_block = [&](BlockIndex block) {
+    Transaction transaction =
+        simulator.run_task(journal->start_transaction(get_transaction_size(1, sizeof(uint64_t))));
+    transaction.defer_write_back();
+    BlockPin pin =
+        *simulator.run_task(pin_metadata_block(*hosts[0].volume, block, LockMode::exclusive));
+    transaction.write_value(pin, ++transaction_count);
+    position = transaction.finish();
+  };
+  const auto count_blocks_without_intent = [&] {
+    return std::ranges::count_if(logs[0]->get_blocks(), [&](const auto& entry) {
+      return entry.first >= first_block && entry.first < first_block + changed_count &&
+             get_block_header(entry.second).intent == WriteIntent{};
+    });
+  };
+  for (uint64_t index = 0; index < 2 * changed_count; ++index) {
+    change_block(first_block + index % changed_count);
+  }
+  simulator.run_task(journal->commit(position));
+  ASSERT_EQ(count_blocks_without_intent(), 0);
+
+  logs[0]->hold_commits(true);
+  simulator.run_for(HostSettings{}.checkpoint_timeout);
+  logs[0]->hold_commits(false);
+  ASSERT_TRUE(simulator.run_until([&] { return count_blocks_without_intent() > 0; }));
+  EXPECT_EQ(count_blocks_without_intent(), 8);
+
+  change_block(first_block);  // Its step is over, so the last step writes it again.
+  ASSERT_TRUE(simulator.run_until([&] { return journal->get_transaction_count() == 0; }));
+  EXPECT_EQ(count_blocks_without_intent(), changed_count);
+  StorageCopy storage(*logs[0]);
+  EXPECT_EQ(storage.get_counter(first_block), transaction_count);
+  for (uint64_t index = 1; index < changed_count; ++index) {
+    EXPECT_EQ(storage.get_counter(first_block + index), changed_count + index + 1);
+  }
+}
+
 TEST_F(JournalTest, ASlotIsNotReusedBeforeItsBlocksAreCommittedInPlace) {
   constexpr uint64_t ring_capacity = 4 * journal_payload_size;
   open_journal({.cache_size = 256 * kibibyte});
