@@ -41,3 +41,21 @@ The same 40,000 disks with 16 mapped extents each, on 8 cores at a load average 
 | One for each group | 1.5 to 1.9 s | 1.3 to 1.6 s | 1.2 to 1.4 s |
 
 On 2 cores the times were 4.4 to 5.9 s and 2.5 to 3.2 s. The metadata blocks remain the cost. Fully mapped volumes were not measured: they add one table lookup for each of up to 32 million extents.
+
+### Large and full disks
+
+The time grew with the provisioned size, because each GiB of each disk cost a lock and a read of its map block, even if it was never written. One host also measured all pairs.
+
+A listing now asks the metadata shard's primary which of 256 map blocks it stores, and reads only those. That is exact for committed mappings, because a map block is stored with its write intent
+before its first mapping commits. Each pair is measured by another host. Wrong guess: that a primary already accepted that request for the metadata shard. It closed the session, and the host resent it for ever.
+
+8 cores at a load average of 25 to 140, three listings each:
+
+| Disks | Before | After |
+|---|---|---|
+| 2,500 of 200 GiB with 16 mapped extents, one pair | 5.5, 5.4, 5.6 s | 0.13, 0.17, 0.20 s |
+| 400 of 3 GiB, empty; fully mapped, one pair | | 0.05 s; 0.14, 0.14, 0.15 s |
+| 40,000 of 3 GiB in 16 pairs, empty; with 16 mapped extents | | 1.0 s; 1.7, 1.5, 1.4 s |
+
+The time still grows with a pair's mapped extents, by about 0.08 s for each TiB. By extrapolation, a pair with 2,500 fully mapped disks of 3 GiB takes 0.7 s, and pairs run in parallel. 40,000 such disks need
+480 GB on each side even with one block in each extent, and were not measured. A counter for each disk would need targets that know each extent's owner, which is a change of the store's format.

@@ -172,7 +172,7 @@ d2ddd903 ran in another series, so these runs show no gain or loss against it. T
 
 One run of 433ab5be with `--backup 100 --warmup 20 --duration 15` reached its timeout of 105 s and printed no figures. Without the backup it would take about 65 s.
 `run-fleet` was waiting for a thread, presumably that of the backup, which creates 2,400 snapshots in sequence and cannot be interrupted during that or an export.
-Whether this was slow or hung is unknown, and the latency during a backup at full scale remains unmeasured.
+It was slow, not hung: see [the full fleet](snapshot-streams.md#the-full-fleet).
 
 ## Earlier runs on the disk
 

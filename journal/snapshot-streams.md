@@ -59,7 +59,44 @@ the hosts' additional processor time. `nbdcopy` and `disk export` still follow `
 The last runs meet the goal of 1.5 times the usual p99, but half of that p99 is the generator's own lag, and their medians
 differ by 1.5 to 1.7 times. The test needs an idle machine and a real disk.
 
+## The full fleet
+
+The first run at full scale seemed to hang. `run-fleet` started one `snapshot create` for each of 2,400 disks, at 55 to 80 ms each, of which 20 ms are the
+start of the program. It now sends one command for each host.
+
+Commit `4fe47d32` then ran on the idle 32-core machine, in memory, with `--warmup 20 --duration 15`, alternately:
+
+| | Saved write p50, ms | p99 | Cores of the hosts | Steal |
+|---|---|---|---|---|
+| Alone | 1.10, 1.17, 1.04 | 3.39, 3.75, 3.54 | 8.5, 8.5, 8.4 | 0.67, 1.37, 0.87 |
+| `--backup 100` | 1.71, 1.68, 1.79 | 14.9, 18.5, 15.2 | 9.7, 9.6, 9.6 | 0.06, 0.11, 0.14 |
+
+These runs do not measure what they should. The creation took 31 to 35 s, and so lasted through the measurement: a migration failed a host's whole command, and each round of
+retries began with `disk list --usage`. The p99 of single seconds was 5 to 9 ms at first, and 6 to 30 ms later. Three causes were found by reading:
+
+| Cause | Change |
+|---|---|
+| The listing queued up to 64 requests at a primary, each of which looks up 8,192 extents without yielding | At most 4. `run-fleet` lists once, runs 4 commands at a time, and halves a failed one |
+| After a snapshot, the first write to each extent allocates, so many flushes wait for a journal commit. Each host's checkpoint sent up to 150 map blocks at once to the same shard, which stores them twice | A checkpoint sends 8 blocks at a time, unless the journal is half full |
+| A disk with layers never completes a request while its header is parsed. With the allocations, the hosts use 14% more processor time | None |
+
+A smaller window for the metadata group in the write-back was written first, and dropped: a closed window at the head of the scheduler's queue also stops the journal.
+
+The steps alone, with `--rate 15000 --working-set 512M --backup 0` on 8 cores at a load average above 110, alternately: the p90 fell from 26 and 32 ms to 15 and 18, and the p99 from 53 and 229 ms to 38
+and 75. That machine's noise is as large as the difference, so this proves no gain.
+
 ## Rates
 
 A full stream of 1 GiB through export and import took 7.6 and 9.8 s, and `disk clone --full` beside it 8.6 and 9.7 s. `disk export` alone took 2.6 and
 3.1 s, so the replicated writes on those 4 cores set the rate, and the framing adds nothing visible. 2,621 changed blocks took 0.25 and 0.27 s.
+
+That guess about the writes was incomplete. Both ends of the pipe used the same host, whose one thread took 4.2 to 4.4 s for each GiB, a third of it in `memmove`. No single copy dominates. Pieces of 256 KiB instead of
+1 MiB took 4.1, 4.8 and 4.3 s against 4.9, 5.2 and 5.3 s, alternately on 8 busy cores. With those pieces, on the idle machine:
+
+| 1 GiB | Time |
+|---|---|
+| Export to `/dev/null` | 2.4, 2.4, 2.7 s |
+| Export and import on one host | 3.8, 4.0, 3.9 s |
+| On two hosts, as between two sites | 2.7, 2.8, 2.9 s |
+
+The export's process is busy for nearly all of its 2.4 s, half of that in the kernel. `sequential-reads` of one disk would take 1.7 s.

@@ -28,7 +28,8 @@ def test_clones_of_a_template_are_snapshotted_and_rolled_back(cluster, guests, d
         guest.run_command(MOUNT_COMMAND)
         return guest, token
 
-    run_system_program("mkfs.ext4", "-q", create_sparse_file(directory / "debian-12.raw", 256 * MIB))
+    image = create_sparse_file(directory / "debian-12.raw", 256 * MIB)
+    run_system_program("mkfs.ext4", "-q", image)
     run_guide_step(0)
     guest, token = start_vm()
     assert int(guest.run_command("cat /sys/block/vda/size")) * 512 == 40 * GIB
