@@ -20,6 +20,11 @@ constexpr Duration max_iteration_delay = 5ms;
 // Waiting would save no message, and only delay the next flush (journal/fleet-variants.md).
 constexpr uint32_t large_write_block_count = 16;
 
+// A flush carries the blocks that expire within this time, or within half of dirty_timeout. They
+// then need no message of their own (journal/roofline.md).
+constexpr Duration max_write_back_lead_time = 50ms;
+constexpr Duration expiry_scan_interval = 5ms;
+
 // A fair share can be so low that a flush would outlast the guest's timeout, which is usually 30 s.
 constexpr Duration flush_overdue_time = 10s;
 // That time doubles from this many blocks in flight, because all disks may become overdue together.
@@ -161,9 +166,15 @@ void WritePipeline::flush(GroupWrites& group, Callback<> done) {
     return;
   }
   group.due_serial_ = dirty_serial_;
-  group.flushes_.push_back({dirty_serial_, loop_.get_time(), std::move(done)});
+  const TimePoint now = loop_.get_time();
+  group.flushes_.push_back({dirty_serial_, now, std::move(done)});
   scheduler_.activate_flow(group);
   scheduler_.serve_flows();
+  const TimePoint expired_time = now - options_.dirty_timeout +
+                                 std::min(max_write_back_lead_time, options_.dirty_timeout / 2);
+  if (shard_ != metadata_shard && expired_time - expiry_scan_interval >= expired_time_) {
+    write_back_until(expired_time);
+  }
 }
 
 LockClient::WritebackState WritePipeline::write_back(const BlockSet& blocks) {
@@ -215,10 +226,13 @@ void WritePipeline::advance_recall_queue() {
 }
 
 void WritePipeline::write_back_in_background() {
-  if (dirty_groups_.empty()) {
-    return;
+  if (!dirty_groups_.empty()) {
+    write_back_until(loop_.get_time() - options_.dirty_timeout);
   }
-  expired_time_ = loop_.get_time() - options_.dirty_timeout;
+}
+
+void WritePipeline::write_back_until(TimePoint dirty_time) {
+  expired_time_ = std::max(expired_time_, dirty_time);
   for (GroupWrites& group : dirty_groups_) {
     scheduler_.activate_flow(group);
   }

@@ -117,6 +117,8 @@ class WritePipeline {
   bool is_window_open(const GroupWrites& group) const;
   bool is_recall_window_open() const;
   bool is_due(const CachedBlock& block) const;
+  // Makes the blocks that became dirty up to `dirty_time` due.
+  void write_back_until(TimePoint dirty_time);
   uint64_t send_due_blocks(GroupWrites& group, uint64_t max_block_count);
   void send_blocks(std::span<CachedBlock* const> blocks, bool is_recalled = false);
   void send_group(GroupWrites& group);
