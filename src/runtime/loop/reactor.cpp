@@ -53,7 +53,8 @@ void ReactorTimer::cancel() {
 
 void ReactorTimer::start_in_output_phase() {
   if (!is_pending()) {
-    reactor_.output_timers_.push_back(*this);
+    (is_prioritized_ ? reactor_.prioritized_output_timers_ : reactor_.output_timers_)
+        .push_back(*this);
   }
 }
 
@@ -104,20 +105,26 @@ void Reactor::run_iteration() {
       !has_ready_timers() && !is_timer_due(start_time) && !has_failed()) {
     idle_timers_.front().expire();
   }
-  for (size_t count = ring_->get_completion_count(); count != 0 && !has_failed(); --count) {
-    ring_->dispatch_completion();
-  }
+  dispatch_completions();
   run_posted_callbacks();
   run_expired_timers();
   run_batching_timers();
-  if (std::exchange(is_early_submission_requested_, false) && !output_timers_.empty() &&
+  if (std::exchange(is_early_submission_requested_, false) && has_ready_timers() &&
       ring_->has_unsubmitted_entries() && !has_failed()) {
     ring_->submit();
+    dispatch_completions();
   }
+  run_timers(prioritized_output_timers_);
   run_receive_timers();  // Before the output phase, whose multishot receives can take every buffer.
   run_timers(output_timers_);
   const TimePoint end_time = read_boot_clock();
   longest_turn_.record_sample(end_time - start_time, end_time);
+}
+
+void Reactor::dispatch_completions() {
+  for (size_t count = ring_->get_completion_count(); count != 0 && !has_failed(); --count) {
+    ring_->dispatch_completion();
+  }
 }
 
 bool Reactor::try_count_inline_send() {
@@ -125,7 +132,8 @@ bool Reactor::try_count_inline_send() {
 }
 
 bool Reactor::has_ready_timers() const {
-  return !batching_timers_.empty() || !receive_timers_.empty() || !output_timers_.empty();
+  return !batching_timers_.empty() || !receive_timers_.empty() || !output_timers_.empty() ||
+         !prioritized_output_timers_.empty();
 }
 
 void Reactor::poll_ring() {

@@ -80,6 +80,8 @@ class ReactorTimer final : public Timer, public UnlinkingListHook, public Unlink
 
   // Unless the timer is pending, makes it expire in the next stream output phase.
   void start_in_output_phase();
+  // In later output phases it expires before the ordinary timers.
+  void prioritize_output() { is_prioritized_ = true; }
   // Unless the timer is pending, makes it expire when its stream's turn for a receive buffer comes.
   void start_in_receive_queue();
 
@@ -94,6 +96,7 @@ class ReactorTimer final : public Timer, public UnlinkingListHook, public Unlink
   Callback<> on_expiry_;
   TimePoint deadline_;
   uint64_t last_batching_iteration_ = 0;
+  bool is_prioritized_ = false;
   Lifetime lifetime_;
 };
 
@@ -134,6 +137,7 @@ class Reactor {
   bool is_timer_due(TimePoint now) const;
   void arm_wakeup();
   void arm_timeout();
+  void dispatch_completions();
   void run_posted_callbacks();
   void run_expired_timers();
   void run_batching_timers();
@@ -155,6 +159,7 @@ class Reactor {
   TimerList batching_timers_;
   TimerList next_batching_timers_;  // They have already run in this iteration.
   TimerList receive_timers_;
+  TimerList prioritized_output_timers_;
   TimerList output_timers_;
   TimerList idle_timers_;  // They are in `timers_` too.
   // Stays armed across iterations, so that a wait does not program a kernel timer.

@@ -302,6 +302,7 @@ void SocketStream::prioritize_traffic() {
     return;
   }
   input_class_ = InputClass::prioritized;
+  output_timer_.prioritize_output();
   receive_.request_cancellation();  // The next receive uses the new class.
 }
 
