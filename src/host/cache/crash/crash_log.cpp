@@ -17,7 +17,6 @@ namespace {
 
 // In calls of release_idle_chunks(). A new chunk costs about 1 ms, so bursts keep theirs.
 constexpr uint32_t max_idle_tick_count = 50;
-constexpr int max_released_chunk_count = 4;
 
 // Only the next process reads a slot, so non-temporal stores spare the fetch of its old bytes. They
 // need no fence: the exit of this process completes them.
@@ -102,9 +101,8 @@ void CrashLog::release_idle_chunks() {
   for (Chunk& chunk : chunks_) {
     chunk.idle_tick_count += chunk.free_slots.size() == chunk.mapping.get_slot_count() ? 1 : 0;
   }
-  for (int count = 0; count < max_released_chunk_count && chunks_.size() > 1 &&
-                      chunks_.back().idle_tick_count > max_idle_tick_count;
-       ++count) {
+  // One at a time, because each stalls the loop for about 0.6 ms.
+  if (chunks_.size() > 1 && chunks_.back().idle_tick_count > max_idle_tick_count) {
     chunks_.pop_back();
     store_in_order(get_head(*head_).chunk_count, chunks_.size());
     crash_log::remove_chunks(context_, chunks_.size(), chunks_.size() + 1);
