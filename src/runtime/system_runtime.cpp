@@ -32,7 +32,6 @@ struct CpuPool {
   cpu_set_t shared_cpus{};
   CpuList exclusive_cpus;
   std::atomic<size_t> claim_count = 0;
-  std::unique_ptr<SendThread> send_thread;
 };
 
 class SystemLoop final : public EventLoop {
@@ -56,7 +55,6 @@ class SystemLoop final : public EventLoop {
     if (index >= cpus_.exclusive_cpus.size()) {
       return;
     }
-    reactor_.set_send_thread(cpus_.send_thread.get());
     const Status status = reactor_.get_ring().set_worker_cpus(cpus_.shared_cpus).and_then([&] {
       return set_thread_cpus({cpus_.exclusive_cpus[index]});
     });
@@ -147,12 +145,6 @@ class UringRuntime final : public SystemRuntime {
   }
 
   EventLoop& get_main_loop() override { return *main_loop_; }
-
-  void start_send_thread(size_t loop_count, Duration poll_time) override {
-    if (cpus_.exclusive_cpus.size() > loop_count && poll_time > 0s) {
-      cpus_.send_thread = std::make_unique<SendThread>(cpus_.exclusive_cpus.back(), poll_time);
-    }
-  }
 
   EventLoop& create_loop(const std::string& thread_name) override {
     std::promise<EventLoop*> started;

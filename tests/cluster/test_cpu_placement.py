@@ -23,15 +23,12 @@ def get_affinities(node: Node) -> dict[str, set[int]]:
 
 
 def is_placed(cluster: Cluster) -> bool:
-    thread_names = ["shard-group-0", "send"] if len(CPUS) >= 8 else ["shard-group-0"]
-    threads = [(target.name, name) for target in cluster.targets for name in thread_names]
-    expected = {thread: {cpu} for thread, cpu in zip(threads, CPUS)}
-    actual = {
-        (node.name, name): cpus
+    data_cpus = dict(zip((target.name for target in cluster.targets), CPUS))
+    return all(
+        cpus == ({data_cpus[node.name]} if name == "shard-group-0" else set(CPUS[2:]))
         for node in cluster.nodes
         for name, cpus in get_affinities(node).items()
-    }
-    return actual == dict.fromkeys(actual, set(CPUS[len(threads):])) | expected
+    ) and all("shard-group-0" in get_affinities(target) for target in cluster.targets)
 
 
 @pytest.mark.skipif(len(CPUS) < 4, reason="the placement of two data threads needs 4 CPUs")

@@ -17,10 +17,8 @@ constexpr size_t min_placed_host_count = 32;
 Result<std::map<std::string, std::string>> plan_cpu_options(const ClusterConfig& cluster,
                                                             const CpuList& cpus,
                                                             PlacementMode mode) {
-  size_t thread_count =
+  const size_t thread_count =
       make_store_parameters(cluster, TargetId{0}, cluster.data_shard_count).get_group_count();
-  // A further CPU of each target runs its send thread.
-  thread_count += 2 * cluster.targets.size() * (thread_count + 1) <= cpus.size() ? 1 : 0;
   const size_t data_cpu_count = cluster.targets.size() * thread_count;
   const bool has_enough_cpus = 2 * data_cpu_count <= cpus.size();
   if (mode == PlacementMode::on && !has_enough_cpus) {

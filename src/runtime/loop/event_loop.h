@@ -106,9 +106,6 @@ class Runtime {
   virtual EventLoop& get_main_loop() = 0;
   // Starts a thread with its own loop. Construct that thread's objects through post().
   virtual EventLoop& create_loop(const std::string& thread_name) = 0;
-  // If a CPU remains after `loop_count` calls of EventLoop::claim_cpu(), starts a thread on it that
-  // sends the replies of those loops while they are busy. Precedes the first such call.
-  virtual void start_send_thread(size_t /*loop_count*/, Duration /*poll_time*/) {}
 
   // Returns how many CPUs the threads of the process may use.
   virtual size_t get_cpu_count() const { return SIZE_MAX; }

@@ -8,8 +8,6 @@
 #include <ctime>
 #include <thread>
 
-#include "runtime/net/send_thread.h"
-
 namespace fencevol {
 namespace {
 
@@ -20,8 +18,6 @@ constexpr int max_batching_round_count = 4;
 constexpr int min_short_wait_count = 24;
 // Further small sends to nodes go to worker threads (journal/hot-blocks.md).
 constexpr int max_inline_send_count = 8;
-// An iteration with more small sends than this wakes the send thread.
-constexpr int busy_send_count = 2;
 // In one iteration. The other buffers remain for the streams that have no backlog.
 constexpr int max_queued_receive_count = ReceiveBuffers::buffer_count / 2;
 
@@ -132,9 +128,6 @@ void Reactor::dispatch_completions() {
 }
 
 bool Reactor::try_count_inline_send() {
-  if (send_thread_ != nullptr && inline_send_count_ == busy_send_count) {
-    send_thread_->wake_thread();
-  }
   return inline_send_count_++ < max_inline_send_count;
 }
 

@@ -62,7 +62,6 @@ class Lifetime {
 };
 
 class Reactor;
-class SendThread;
 
 using UnlinkingSetHook =
     boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
@@ -120,9 +119,6 @@ class Reactor {
 
   // The disk then works on the queued requests while the loop encrypts and sends.
   void request_early_submission() { is_early_submission_requested_ = true; }
-  void set_send_thread(SendThread* send_thread) { send_thread_ = send_thread; }
-  // Null unless the loop has one.
-  SendThread* get_send_thread() const { return send_thread_; }
   // Returns false once the loop's own thread has performed its share of this iteration's sends.
   bool try_count_inline_send();
   bool has_queued_receives() const { return !receive_timers_.empty(); }
@@ -152,7 +148,6 @@ class Reactor {
   std::unique_ptr<Ring> ring_;
   BufferPool buffer_pool_;
   LocalInputBudget local_input_budget_;
-  SendThread* send_thread_ = nullptr;
   uint64_t iteration_ = 0;
   int inline_send_count_ = 0;
   bool is_early_submission_requested_ = false;

@@ -355,14 +355,6 @@ void SocketStream::run_output_phase() {
 }
 
 void SocketStream::send_output() {
-  if (threaded_send_.is_pending()) {
-    const std::optional<int> result = threaded_send_.take_result();
-    if (!result) {
-      output_timer_.start_in_output_phase();
-      return;
-    }
-    finish_send(*result);
-  }
   if (has_output_failed_ || writability_poll_.is_pending() || offloaded_send_.is_pending()) {
     return;
   }
@@ -377,29 +369,16 @@ void SocketStream::send_output() {
     std::swap(outgoing_, wire_output_);
   }
   const ByteView data = outgoing_.get_bytes();
-  if (data.empty() || try_offload_send(data)) {
+  if (data.empty()) {
+    return;
+  }
+  if (state_ == State::open && tls_ && data.size() <= max_offloaded_send_size &&
+      !reactor_.try_count_inline_send()) {
+    offloaded_send_.start_offloaded_send(socket_.get(), data);
     return;
   }
   const ssize_t size = ::send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL);
   finish_send(size < 0 ? -errno : static_cast<int>(size));
-}
-
-bool SocketStream::try_offload_send(ByteView data) {
-  if (state_ != State::open || !tls_ || data.size() > max_offloaded_send_size) {
-    return false;
-  }
-  // The receiver of a prioritized stream polls, so that send is short and must not wait.
-  SendThread* send_thread = reactor_.get_send_thread();
-  if (send_thread != nullptr && input_class_ == InputClass::normal &&
-      send_thread->try_submit(threaded_send_, socket_.get(), data)) {
-    output_timer_.start_in_output_phase();  // It polls for the result.
-    return true;
-  }
-  if (reactor_.try_count_inline_send()) {
-    return false;
-  }
-  offloaded_send_.start_offloaded_send(socket_.get(), data);
-  return true;
 }
 
 // The kernel cancels an offloaded send if it cannot start a worker thread.

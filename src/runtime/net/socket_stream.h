@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "runtime/loop/reactor.h"
-#include "runtime/net/send_thread.h"
 #include "runtime/net/tcp_connector.h"
 #include "runtime/net/tls.h"
 
@@ -69,8 +68,6 @@ class SocketStream final : public Stream {
 
   void run_output_phase();
   void send_output();
-  // Returns false if the caller is to send `data` itself.
-  bool try_offload_send(ByteView data);
   void finish_send(int result);
   Status prepare_wire_output();
   void fail_output(Error error);
@@ -105,7 +102,6 @@ class SocketStream final : public Stream {
   bool has_output_failed_ = false;
 
   std::unique_ptr<TlsSession> tls_;
-  ThreadedSend threaded_send_;
   Operation offloaded_send_;
   Operation receive_;
   std::optional<LocalInputBudget::Account> input_account_;  // Of a local stream.

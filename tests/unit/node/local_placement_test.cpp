@@ -31,11 +31,6 @@ TEST(LocalPlacement, GivesEachDataThreadACpuThatNoOtherThreadUses) {
   EXPECT_EQ(options.at("host-31"), "--cpus=8,9,10,11");
 }
 
-TEST(LocalPlacement, AddsACpuForTheSendThreadIfHalfOfTheCpusRemain) {
-  const auto options = plan_options(32, "0-11", PlacementMode::automatic).value();
-  EXPECT_EQ(options.at("target-1"), "--cpus=6,7,8,9,10,11 --data-cpus=3,4,5");
-}
-
 TEST(LocalPlacement, PlacesASmallClusterOnlyOnRequest) {
   EXPECT_TRUE(plan_options(31, "0-31", PlacementMode::automatic).value().empty());
   EXPECT_EQ(plan_options(1, "0-31", PlacementMode::on).value().size(), 3);

@@ -160,9 +160,6 @@ Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data
   const Duration poll_time = parameters_.get_group_count() < context_.runtime.get_cpu_count()
                                  ? context_.node.settings.target.poll_time
                                  : Duration::zero();
-  if (group_loops_.empty()) {
-    context_.runtime.start_send_thread(parameters_.get_group_count(), poll_time);
-  }
   while (group_loops_.size() < parameters_.get_group_count()) {
     EventLoop& loop =
         context_.runtime.create_loop(fmt::format("shard-group-{}", group_loops_.size()));
