@@ -20,7 +20,10 @@ namespace {
 
 constexpr size_t max_transfer_size = 1 * gibibyte;
 // Its copy takes about 50 us.
-constexpr size_t max_inline_transfer_size = 256 * kibibyte;
+constexpr size_t max_inline_read_size = 256 * kibibyte;
+// Any batch of the log. A write holds the lock of a tmpfs file, so all threads would wait for a
+// worker thread that has lost its CPU (journal/roofline.md).
+constexpr size_t max_inline_write_size = 2 * mebibyte;
 constexpr Duration resubmission_delay = 1ms;
 
 // These results do not come from the device. io_uring passes on EAGAIN from a congested block
@@ -171,9 +174,11 @@ class RingFile final : public File {
     io_uring_prep_rw(transfer.opcode, entry, file_->descriptor.get(), transfer.remaining.data(),
                      std::min(transfer.remaining.size(), max_transfer_size), transfer.offset);
     entry->rw_flags = transfer.flags;
+    const size_t max_inline_size =
+        transfer.opcode == IORING_OP_WRITE ? max_inline_write_size : max_inline_read_size;
     // After a transient failure, a worker thread waits for the block layer instead of failing.
     if (request.resubmission_timer ||
-        (file_->is_inline && transfer.remaining.size() > max_inline_transfer_size)) {
+        (file_->is_inline && transfer.remaining.size() > max_inline_size)) {
       entry->flags |= IOSQE_ASYNC;
     }
     reactor_.request_early_submission();
