@@ -129,9 +129,24 @@ Status set_host_count(ConfigDocument& document, size_t host_count) {
   return add_nodes(document, NodeRole::host, host_count);
 }
 
+// A fourth data thread shortens the queues of a large cluster, if two thirds of the CPUs remain for
+// its hosts (journal/roofline.md).
+void select_shard_counts(ConfigDocument& document, const LocalClusterOptions& options,
+                         size_t cpu_count) {
+  constexpr size_t group_count = 4;
+  const size_t data_thread_count = 2 * options.pair_count.value_or(1) * group_count;
+  if (options.placement_mode != PlacementMode::off &&
+      options.host_count.value_or(default_host_count) >= min_placed_host_count &&
+      3 * data_thread_count <= cpu_count && !document.values.contains("shard_group_count") &&
+      !document.values.contains("data_shard_count")) {
+    document.values["shard_group_count"] = std::to_string(group_count);
+    document.values["data_shard_count"] = std::to_string(2 * group_count);
+  }
+}
+
 }  // namespace
 
-Result<ConfigDocument> create_local_config(const LocalClusterOptions& options) {
+Result<ConfigDocument> create_local_config(const LocalClusterOptions& options, size_t cpu_count) {
   ConfigDocument document{
       .values = {{"cluster_id", format_cluster_id(generate_cluster_id())},
                  {"key_file", "cluster.key"},
@@ -144,7 +159,10 @@ Result<ConfigDocument> create_local_config(const LocalClusterOptions& options) {
       .and_then(
           [&] { return set_host_count(document, options.host_count.value_or(default_host_count)); })
       .and_then([&] { return update_local_config(document, options); })
-      .map([&] { return std::move(document); });
+      .map([&] {
+        select_shard_counts(document, options, cpu_count);
+        return std::move(document);
+      });
 }
 
 Status update_local_config(ConfigDocument& document, const LocalClusterOptions& options) {

@@ -23,7 +23,8 @@ struct LocalClusterOptions {
 
 // Each cluster has a loopback address of its own, derived from its random id, so its ports collide
 // neither with those of another cluster, running or not, nor with the source ports of connections.
-Result<ConfigDocument> create_local_config(const LocalClusterOptions& options);
+// `cpu_count` is the number of CPUs that its nodes may use.
+Result<ConfigDocument> create_local_config(const LocalClusterOptions& options, size_t cpu_count);
 Status update_local_config(ConfigDocument& document, const LocalClusterOptions& options);
 
 // Fails if `updated` differs from `formatted` in a value that only `format` applies.

@@ -67,7 +67,7 @@ Status check_store_space(const std::string& directory, const std::vector<NodeRef
 
 Status format_cluster(const std::string& directory, const LocalClusterOptions& options) {
   remove_interrupted_format(directory, KeyAction::keep);
-  const Result<ConfigDocument> document = create_local_config(options);
+  const Result<ConfigDocument> document = create_local_config(options, get_thread_cpus().size());
   const Result<ClusterConfig> config = document.and_then([&](const ConfigDocument& created) {
     return resolve_config(created, filesystem::absolute(directory));
   });

@@ -8,11 +8,6 @@
 #include "target/replication/recovery/store_opener.h"
 
 namespace fencevol {
-namespace {
-
-constexpr size_t min_placed_host_count = 32;
-
-}  // namespace
 
 Result<std::map<std::string, std::string>> plan_cpu_options(const ClusterConfig& cluster,
                                                             const CpuList& cpus,

@@ -17,6 +17,9 @@ enum class PlacementMode : uint8_t {
   off,
 };
 
+// A smaller cluster is placed only with PlacementMode::on.
+inline constexpr size_t min_placed_host_count = 32;
+
 // Returns the options of each node's command line, by its name; none if the nodes share all of
 // `cpus`. The data threads get at most half of them, or else PlacementMode::on fails.
 Result<std::map<std::string, std::string>> plan_cpu_options(const ClusterConfig& cluster,

@@ -170,8 +170,8 @@ void WritePipeline::flush(GroupWrites& group, Callback<> done) {
   group.flushes_.push_back({dirty_serial_, now, std::move(done)});
   scheduler_.activate_flow(group);
   scheduler_.serve_flows();
-  const TimePoint expired_time = now - options_.dirty_timeout +
-                                 std::min(max_write_back_lead_time, options_.dirty_timeout / 2);
+  const TimePoint expired_time =
+      now - options_.dirty_timeout + std::min(max_write_back_lead_time, options_.dirty_timeout / 2);
   if (shard_ != metadata_shard && expired_time - expiry_scan_interval >= expired_time_) {
     write_back_until(expired_time);
   }

@@ -4,7 +4,8 @@
 //   2. completions                                   5. early submission of disk requests
 //   3. posted callbacks and expired timers           6. queued receives, and stream output
 //
-// An iteration that finds no work runs one idle timer in phase 3.
+// Phase 5 also dispatches what has completed during the submission, as on tmpfs. In phase 6,
+// prioritized streams send first. An iteration that finds no work runs one idle timer in phase 3.
 #pragma once
 
 #include <boost/intrusive/set.hpp>

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cli/local_cluster/local_config.h"
+
 namespace fencevol {
 namespace {
 
@@ -41,6 +43,23 @@ TEST(LocalPlacement, LeavesHalfOfTheCpusToTheHosts) {
   EXPECT_TRUE(plan_options(64, "0-6", PlacementMode::automatic).value().empty());
   EXPECT_EQ(plan_options(64, "0-6", PlacementMode::on).error().message,
             "--cpu-placement on: 4 data threads need 8 CPUs, and 7 are available");
+}
+
+TEST(LocalPlacement, ALargeClusterGetsAFourthDataThreadOnALargeMachine) {
+  ConfigValues values = create_local_config({.host_count = 32}, 24).value().values;
+  EXPECT_EQ(values["shard_group_count"], "4");
+  EXPECT_EQ(values["data_shard_count"], "8");
+}
+
+TEST(LocalPlacement, OtherClustersKeepTheirShardCounts) {
+  const auto has_shard_count = [](const LocalClusterOptions& options, size_t cpu_count) {
+    return create_local_config(options, cpu_count).value().values.contains("data_shard_count");
+  };
+  EXPECT_FALSE(has_shard_count({.host_count = 31}, 24));
+  EXPECT_FALSE(has_shard_count({.host_count = 32}, 23));
+  EXPECT_FALSE(has_shard_count({.host_count = 32, .pair_count = 2}, 24));
+  EXPECT_FALSE(has_shard_count({.host_count = 32, .placement_mode = PlacementMode::off}, 24));
+  EXPECT_FALSE(has_shard_count({.host_count = 32, .assignments = {"shard_group_count=2"}}, 24));
 }
 
 TEST(CpuList, IsSortedAndRejectsMalformedRanges) {
