@@ -99,31 +99,24 @@ void SnapshotMaintenance::release_disks(Operands& operands) {
 
 Task<std::vector<std::string>> SnapshotMaintenance::find_open_hosts(Operands& operands) {
   std::set<std::string> hosts;
-  const uint64_t host_count = volume_.get_view().hosts.size();
-  auto next = operands.begin();
-  std::ignore = co_await for_each_index(operands.size(), scan_concurrency, [&](uint64_t) {
-    return append_open_hosts((next++)->disk.id, 0, host_count, hosts);
-  });
+  for (Operand& operand : operands) {
+    std::ignore = co_await for_each_index(
+        volume_.get_view().hosts.size(), scan_concurrency, [&](uint64_t index) {
+          return append_if_open(HostId{static_cast<uint32_t>(index)}, operand.disk.id, hosts);
+        });
+  }
   co_return std::vector(hosts.begin(), hosts.end());
 }
 
-// Bisects the host ids in [begin, end). Each host locks its own byte while it has the disk open.
-Task<Status> SnapshotMaintenance::append_open_hosts(uint64_t disk_id, uint64_t begin, uint64_t end,
-                                                    std::set<std::string>& hosts) {
-  const AdvisoryLock host_bytes{get_open_resource(disk_id), begin, end, LockMode::exclusive};
+Task<Status> SnapshotMaintenance::append_if_open(HostId host, uint64_t disk_id,
+                                                 std::set<std::string>& hosts) {
+  const AdvisoryLock host_byte{get_open_resource(disk_id), to_integer(host), to_integer(host) + 1,
+                               LockMode::exclusive};
   AdvisoryLockGuard lock;
-  if (co_await lock.acquire(volume_, host_bytes, false)) {
-    co_return {};
+  if (!co_await lock.acquire(volume_, host_byte, false)) {
+    hosts.insert(volume_.get_view().hosts.at(to_integer(host)).name);
   }
-  if (end - begin == 1) {
-    hosts.insert(volume_.get_view().hosts.at(begin).name);
-    co_return {};
-  }
-  const uint64_t middle = begin + (end - begin) / 2;
-  std::vector<Task<Status>> halves;
-  halves.push_back(append_open_hosts(disk_id, begin, middle, hosts));
-  halves.push_back(append_open_hosts(disk_id, middle, end, hosts));
-  co_return co_await run_concurrently(std::move(halves));
+  co_return {};
 }
 
 // Such a disk would hide the snapshot's export.

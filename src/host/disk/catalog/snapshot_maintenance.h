@@ -59,8 +59,7 @@ class SnapshotMaintenance {
                                                       Cancellation cancellation);
   static void release_disks(Operands& operands);
   Task<std::vector<std::string>> find_open_hosts(Operands& operands);
-  Task<Status> append_open_hosts(uint64_t disk_id, uint64_t begin, uint64_t end,
-                                 std::set<std::string>& hosts);
+  Task<Status> append_if_open(HostId host, uint64_t disk_id, std::set<std::string>& hosts);
   Task<Status> check_no_disk_has_name(Operand& operand);
   Task<Status> open_disk(Operand& operand);
   Task<Status> add_layer_record(CatalogEntry& disk);
