@@ -64,13 +64,7 @@ class RingFile final : public File {
   }
 
   void write(uint64_t offset, ByteView data, WriteMode mode, Callback<Status> done) override {
-    const size_t size = file_->mapping ? file_->mapping->write_prefix(offset, data) : 0;
-    if (size == data.size()) {
-      add_request({IORING_OP_NOP}, std::move(done));
-      return;
-    }
-    add_request({IORING_OP_WRITE, offset + size, data.subspan(size),
-                 mode == WriteMode::durable ? RWF_DSYNC : 0},
+    add_request({IORING_OP_WRITE, offset, data, mode == WriteMode::durable ? RWF_DSYNC : 0},
                 std::move(done));
   }
 

@@ -4,7 +4,6 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include "runtime/file/write_mapping.h"
 #include "runtime/loop/reactor.h"
 
 namespace fencevol {
@@ -23,7 +22,6 @@ struct LockedFile {
   FileDescriptor device_claim;     // Opened with O_EXCL; empty for a regular file. No ring uses it.
   bool needs_reservation = false;  // See File::reserve_space().
   bool is_inline = false;          // io_uring copies the data during the submission.
-  std::unique_ptr<WriteMapping> mapping;  // Null unless the file is on tmpfs.
 };
 
 // `path` is for error messages.

@@ -127,16 +127,8 @@ Result<std::unique_ptr<File>> FileTable::open_file(Reactor& reactor, const std::
       return forward_error(claim);
     }
     const bool is_inline = !is_device && enable_inline_transfers(*file);
-    Result<std::unique_ptr<WriteMapping>> mapping;
-    if (is_inline && size != 0 && std::getenv("FENCEVOL_NO_MAPPING") == nullptr) {
-      mapping = WriteMapping::map_file(*file, size, path);
-    }
-    if (!mapping) {
-      return forward_error(mapping);
-    }
-    files_[key] = locked_file = std::make_shared<LockedFile>(std::move(*file), std::move(*claim),
-                                                             !is_device && !keeps_files_sparse_,
-                                                             is_inline, std::move(*mapping));
+    files_[key] = locked_file = std::make_shared<LockedFile>(
+        std::move(*file), std::move(*claim), !is_device && !keeps_files_sparse_, is_inline);
   }
   return create_ring_file(reactor, std::move(locked_file), path, size);
 }
