@@ -7,7 +7,7 @@ With the stores in memory, `fleet-database` had a saved-write p99 of 906 ms, `fl
 ## Method
 
 All runs were on 4 or 8 cores of a machine with a load average of 50 to 100 and up to 9 cores of steal time, so tails mean little. A cluster with one shard group
-at `--scale 3` gives each data thread its full-size load. `target.poll_time` was 0, so that CPU time is work. Nothing was repeated at full size.
+at `--scale 3` gives each data thread its full-size load. `target.poll_time` was 0, so that CPU time is work. The sections from [At full size](#at-full-size) on are later.
 
 ## What each variant costs
 
@@ -133,3 +133,87 @@ None had a backlog, and all variants miss 3 ms. This layout cannot be compared w
 A lower limit for inline tmpfs writes (48 KiB) and a shorter write-back period (25 ms) made no visible difference in two runs each.
 
 What remains is the threads' utilization. [A fourth thread](target-data-path.md#more-threads) would lower it by a quarter, at the price of a fourth log. That was not measured on these workloads.
+
+## At full size
+
+One run each on a quiet machine of 32 AMD EPYC cores, in memory, with 16 s of warm-up and 15 s of measurement. The commit was `cf7d14c0` with the nine changes from `a299f9d8` to `6723e518`.
+
+| Workload | Saved write p50; p99, ms | Of quiet disks, p99 | Cores of hosts + targets | Steal |
+|---|---|---|---|---|
+| `fleet-cold-reads` | 1.8; 6.2 | 6.1 | 12.2 + 6.3 | 0.04 |
+| `fleet-mixed-sizes` | 1.3; 7.6 | 8.2 | 2.9 + 5.3 | 0.01 |
+| `fleet-evacuation` | 1.1; 5.05 | 5.1 | 9.1 + 6.0 | 0.15 |
+| `fleet-database` | 3.1; 10.9 | 10.7 | 12.1 + 6.6 | 0.12 |
+| The same with 4 groups and 8 shards | 1.8; 8.0 | 8.8 | 11.9 + 8.1 | 0.33 |
+| `fleet-boot` | 1.1; 15.4 | 17.8 | 4.7 + 5.6 | 0.03 |
+| `fleet-bursts` | 1.8; 759 | 225 | 9.9 + 6.1 | 0.17 |
+| `fleet-misaligned` | 74; 19,300 | 447 | 10.3 + 6.4 | 0.25 |
+| The same with 6 groups | 60; 10,600 | 289 | 10.5 + 6.4 | 0.08 |
+
+The boot's p99 is 87 and 22 ms in its first two seconds, while 2,400 opens take 1.35 s, and 2.1 to 3.2 ms afterwards. The evacuation's is 13 ms in its own second, and 2.5 to 4.8 in the others.
+
+### The threads were not the limit of misaligned writes
+
+I had taken the backlog for the data threads' processor time. But twelve threads used the same 6.4 cores as six, although an idle one polls, and a flush took 34 and 36 ms at p50. So they slept on
+something that they share, and the candidate was [the inode lock](#one-lock-for-a-store-on-tmpfs): a backlog makes batches large, a large batch goes to a worker thread, and that can lose its CPU while it holds the lock.
+
+| Design | Result |
+|---|---|
+| Log batches of any size are written inline, with 4 groups | `fleet-misaligned` has no backlog: p50 3.9 ms and p99 232, in one run of 10 s with a steal of 0.55 |
+| Writes through a mapping, which takes no inode lock (`MAPHASH`, reverted) | Not measured at full size. At `--scale 16`, where nobody waits for the lock, the targets took 69.3 and 68.8 us against 70.0 and 67.4 |
+
+The second copies with `process_vm_writev`, because `memcpy` could raise SIGBUS, and a SIGKILL could tear a sector. In a separate program, three threads wrote 3,600 MB/s with `pwrite`, 7,300 with that call and 13,600 with `memcpy`.
+It is the next thing to measure for `fleet-misaligned` and `fleet-bursts`. Neither design gains anything for a store on a disk.
+
+## Single disks
+
+Figures are processor time, on four cores of a busy machine with `target.poll_time` 0. The versions of a row ran at the same time, except in the rows with times in seconds and those that change a setting.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| A long stream's blocks are evicted first, so their buffers are reused from the processor's cache | `sequential-reads`, host's us for each MiB | 1,417, 1,356 | 1,157, 1,141 |
+| No zeroing record for an extent that the grant reports as empty | `first-writes`, host's + targets' us | 27.8 + 48.5, 27.5 + 49.3 | 24.7 + 43.5, 24.3 + 41.6 |
+| That, and a first write ends while it is parsed | The same | 26.5 + 45.7, 26.6 + 45.7 | 24.1 + 41.6, 23.1 + 40.4 |
+| An export reads a range again only if its lock was released or used for a write | 1 GiB: host's seconds | 4.23, 4.05, 3.82 | 2.52, 2.61, 2.47 |
+| | Elapsed seconds | 5.6, 5.4, 4.0 | 3.8, 3.0, 2.7 |
+| An import reuses its buffers, and the host writes from the message | 1 GiB: command's + host's seconds | 2.22 + 2.66, 2.11 + 2.61, 1.98 + 2.37 | 1.79 + 2.61, 1.72 + 2.55, 1.70 + 2.25 |
+| Reverted: a stream's queue is compacted before a large message has arrived (`a299f9d8`) | `sequential-writes`, host's us for each MiB | 1,951, 2,090 | 1,910, 2,099 |
+| Reverted: that, and write operations of 128 KiB (`6a26b4a0`) | The same | 1,951, 2,090 | 1,951, 2,064 |
+| The second alone | `fleet-mixed-sizes --scale 16`, p99 in ms | 11.1, 10.0, 12.1 | 11.7, 9.0, 12.3 |
+| Not chosen: `host.writeback_window` of 4 MiB | `sequential-writes`, MB/s; host's us | 230, 244; 1,878, 1,868 | 292, 297; 1,888, 1,858 |
+| Not chosen: that, and a `host.dirty_limit` of 4 MiB, which keeps dirty blocks in the processor's cache | The same | The same | 299, 413; 1,690, 1,669 |
+
+The larger window delays the shard's other disks, and the small limit absorbs no burst. On the quiet machine, windows of 1, 2, 4 and 8 MiB gave 383, 438, 401 and 277 MB/s, with the host's thread 80 to 90% busy in the first three.
+Those four clusters ran at once. That may be why 383 MB/s and 40,000 first writes per second are below the 477 and 51,000 of `4f05f45a`, which ran alone; the pairs above show no regression.
+
+The export's shortcut applies to disks without layers, and to their first 24 GiB of data. It relies on what keeps a cached block valid, so a small disk's second read, which the cache answered, was no stronger.
+
+**Wrong guesses.** A profile gave the two reverted copies 5% of the host and 8% of the primary. Without them the time did not fall, probably because the next copy then takes the same cache misses.
+I also expected the zeroing record to be a third of a first write; it was a ninth. Imports in pieces of 256 KiB were dropped unmeasured, because tests of a changing source count its reads.
+
+**Rooflines.** For each MiB of a sequential write, the host's kernel work, AES and the crash log's copy take about 0.8 of 1.9 ms here, so 1,000 MB/s leave 0.2 ms for five more copies. A read's kernel work and AES take 0.55 ms, and 1,400 MB/s allow 0.75.
+A block of a sequential write already costs the host 7.4 us, and 150,000 writes per second allow 6.7. All four goals probably need a second thread on the host, or a crash log that is the cache's own memory. Neither was built.
+
+## The rows and their designs
+
+A miss counts within 1.3 times the floor, or after two designs for its bottleneck were built and measured. No row is within that factor.
+
+| Row; goal | Now | Bottleneck | Designs, with their figures above or behind the link | Two measured |
+|---|---|---|---|---|
+| Misaligned; 5 ms | 232 ms | The tmpfs inode lock; two blocks for each write | Inline writes; [a background read; a merge on the primary](host-data-path.md#partial-writes); the mapping, unmeasured | For the partial writes; not for the lock |
+| Bursts; 5 ms | 759 ms, before the inline writes | As the fleet at 300,000 ops/s | [A fourth thread](target-data-path.md#more-threads); inline writes | On that fleet, not on this workload |
+| Database; 5 ms | 8.0 to 10.9 ms | A reply and a record for each write | Shared records; a fourth thread | Yes |
+| Boot; 5 ms | 15 ms over 15 s | The opens of the first second | None | No |
+| Evacuation; 5 ms | 5.05 ms over 15 s | One host's thread, for a second | None | No |
+| Mixed sizes; 3 ms | 7.6 ms | The copies of 1 MiB | Immediate write-back; operations of 128 KiB | Yes |
+| Cold reads; 3 ms | 6.2 ms | A reply for each read | None | No |
+| Sequential writes; 1,000 MB/s | 383 | The host's thread | Operations of 128 KiB; early compaction; a larger window with a small dirty limit | Yes |
+| Sequential reads; 1,400 MB/s | 828 | The host's thread | [Prefetch](host-data-path.md#one-disk); eviction after use | Yes |
+| Misaligned writes; 150,000/s | 29,000 | Two reads and two blocks for each write | A background read; a merge on the primary | Yes |
+| First writes; 150,000/s | 40,000 | A lock and a journal record for each extent | [Overlapping refills](host-data-path.md#one-disk); no zeroing record | Yes |
+| Import; 800 MB/s | About 400 | The host's thread | Fewer copies | No |
+| Export; 600 MB/s | About 400, before the shortcut | The second read | [The host computes its digest](host-data-path.md#one-disk); no second read | Yes |
+| Hot blocks; 20 times Ceph | 9.3 | A reply to each of 64 hosts | [Offloaded sends; write intents](hot-blocks.md#making-direct-mode-fast) | Yes |
+
+A partial write still waits for its read. Without that wait, a block that no replica can read would lose an acknowledged write instead of failing it, unless the store logs sectors.
+A disk's locks are released in the background, 64 at a time, but its next host still requests each one.
