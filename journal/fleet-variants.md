@@ -160,14 +160,14 @@ something that they share, and the candidate was [the inode lock](#one-lock-for-
 | Design | Result |
 |---|---|
 | Log batches of any size are written inline, with 4 groups | `fleet-misaligned` has no backlog: p50 3.9 ms and p99 232, in one run of 10 s with a steal of 0.55 |
-| Writes through a mapping, which takes no inode lock (`MAPHASH`, reverted) | Not measured at full size. At `--scale 16`, where nobody waits for the lock, the targets took 69.3 and 68.8 us against 70.0 and 67.4 |
+| Writes through a mapping, which takes no inode lock (reverted) | Not measured at full size. At `--scale 16`, where nobody waits for the lock, the targets took 69.3 and 68.8 us against 70.0 and 67.4 |
 
 The second copies with `process_vm_writev`, because `memcpy` could raise SIGBUS, and a SIGKILL could tear a sector. In a separate program, three threads wrote 3,600 MB/s with `pwrite`, 7,300 with that call and 13,600 with `memcpy`.
 It is the next thing to measure for `fleet-misaligned` and `fleet-bursts`. Neither design gains anything for a store on a disk.
 
 ## Single disks
 
-Figures are processor time, on four cores of a busy machine with `target.poll_time` 0. The versions of a row ran at the same time, except in the rows with times in seconds and those that change a setting.
+Figures are processor time, on four cores of a busy machine with `target.poll_time` 0. The versions of a row ran at the same time, except for the export, the import's copies and the settings.
 
 | Change | Measure | Before | After |
 |---|---|---|---|
@@ -177,6 +177,7 @@ Figures are processor time, on four cores of a busy machine with `target.poll_ti
 | An export reads a range again only if its lock was released or used for a write | 1 GiB: host's seconds | 4.23, 4.05, 3.82 | 2.52, 2.61, 2.47 |
 | | Elapsed seconds | 5.6, 5.4, 4.0 | 3.8, 3.0, 2.7 |
 | An import reuses its buffers, and the host writes from the message | 1 GiB: command's + host's seconds | 2.22 + 2.66, 2.11 + 2.61, 1.98 + 2.37 | 1.79 + 2.61, 1.72 + 2.55, 1.70 + 2.25 |
+| An import's workers wait for a flush after 1 MiB, not 16, so it has 12 MiB of dirty data | 1 GiB: host's seconds | 2.26, 2.29, 2.27 | 2.15, 2.12, 2.16 |
 | Reverted: a stream's queue is compacted before a large message has arrived (`a299f9d8`) | `sequential-writes`, host's us for each MiB | 1,951, 2,090 | 1,910, 2,099 |
 | Reverted: that, and write operations of 128 KiB (`6a26b4a0`) | The same | 1,951, 2,090 | 1,951, 2,064 |
 | The second alone | `fleet-mixed-sizes --scale 16`, p99 in ms | 11.1, 10.0, 12.1 | 11.7, 9.0, 12.3 |
@@ -211,7 +212,7 @@ A miss counts within 1.3 times the floor, or after two designs for its bottlenec
 | Sequential reads; 1,400 MB/s | 828 | The host's thread | [Prefetch](host-data-path.md#one-disk); eviction after use | Yes |
 | Misaligned writes; 150,000/s | 29,000 | Two reads and two blocks for each write | A background read; a merge on the primary | Yes |
 | First writes; 150,000/s | 40,000 | A lock and a journal record for each extent | [Overlapping refills](host-data-path.md#one-disk); no zeroing record | Yes |
-| Import; 800 MB/s | About 400 | The host's thread | Fewer copies | No |
+| Import; 800 MB/s | About 400 | The host's thread | Fewer copies; less dirty data | Yes |
 | Export; 600 MB/s | About 400, before the shortcut | The second read | [The host computes its digest](host-data-path.md#one-disk); no second read | Yes |
 | Hot blocks; 20 times Ceph | 9.3 | A reply to each of 64 hosts | [Offloaded sends; write intents](hot-blocks.md#making-direct-mode-fast) | Yes |
 

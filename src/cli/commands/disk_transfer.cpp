@@ -15,8 +15,9 @@ namespace {
 // A piece stays in the processor's cache between its copies, and delays the host's other clients
 // less than one of max_transfer_length.
 constexpr uint64_t max_piece_size = max_transfer_length / 4;
-// An import flushes this often, so that it leaves the host's dirty limit to other clients.
-constexpr uint64_t flush_interval_bytes = 16 * mebibyte;
+// A worker waits for a flush after this much, so an import has about that much dirty data for each
+// worker, and leaves the host's dirty limit to other clients.
+constexpr uint64_t flush_interval_bytes = mebibyte;
 constexpr Duration poll_interval = 200ms;
 // The host ends a session that sends no request for some minutes.
 constexpr Duration keep_alive_interval = 10s;
