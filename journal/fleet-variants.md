@@ -160,7 +160,7 @@ something that they share, and the candidate was [the inode lock](#one-lock-for-
 | Design | Result |
 |---|---|
 | Log batches of any size are written inline, with 4 groups | `fleet-misaligned` has no backlog: p50 3.9 ms and p99 232, in one run of 10 s with a steal of 0.55 |
-| Writes through a mapping, which takes no inode lock (reverted) | Not measured at full size. At `--scale 16`, where nobody waits for the lock, the targets took 69.3 and 68.8 us against 70.0 and 67.4 |
+| Writes through a mapping, which takes no inode lock (`699f67f5`, reverted) | Not measured at full size. At `--scale 16`, where nobody waits for the lock, the targets took 69.3 and 68.8 us against 70.0 and 67.4 |
 
 The second copies with `process_vm_writev`, because `memcpy` could raise SIGBUS, and a SIGKILL could tear a sector. In a separate program, three threads wrote 3,600 MB/s with `pwrite`, 7,300 with that call and 13,600 with `memcpy`.
 It is the next thing to measure for `fleet-misaligned` and `fleet-bursts`. Neither design gains anything for a store on a disk.
