@@ -121,3 +121,17 @@ around the fence, with the replay of 10,428 transactions, it was 20 ms. Nothing 
 One run each at `e6a7f1e`: a killed target stalls I/O for 200 ms, and a killed host unrelated I/O for
 23 ms. The resync's p99 is 9.0 ms, against 1.8 before the fault and 11.8 with one target, so it still
 misses its goal, and the noise still hides by how much.
+
+## A process that holds the memory
+
+At full load, 52 to 74 ms of a killed target's stall of 120 to 145 ms still passed before the failover. A target of 2.4 GiB, all in huge pages, closed its first socket 41 ms after SIGKILL,
+and `perf` put 37 ms of that into `exit_mmap`. The index grows with the store, so a large target would take several times as long.
+
+| Option | Verdict |
+|---|---|
+| A thread with its own file table and a liveness socket | Not built. Any thread can be the last user of the memory, and the listener would still accept |
+| A supervisor that shuts the sockets down when a robust futex is released | Not built. It needs every socket |
+| A child that shares the address space and holds no file | Chosen, although it was rejected above. It is one `clone()`, and the child only reads a pipe |
+
+The child is the last user of the memory, so the target's exit closes the sockets at once. `ps` shows it as `memory-holder`, with the target's command line and resident size.
+A SIGKILL to the whole group ends both, and then has the old delay.
