@@ -48,7 +48,10 @@ struct HostHeartbeat {
   std::string address;
   std::optional<HostIdentity> identity;  // The epoch in progress, whose lease is to be renewed.
   HostEpoch ended_epoch{};  // The process completes no more I/O under this or an earlier epoch.
-  bool is_leaving = false;  // Requests `stopped` for `identity`. Without one: does not rejoin.
+  // Requests `stopped` for `identity`. Without one: never joins again. A leader may act on an old
+  // heartbeat, so a process never withdraws it (I2).
+  bool is_leaving = false;
+  bool is_join_deferred = false;  // It requests no epoch yet.
   HostReport report;
   // Clients rely on the lease of `ended_epoch` until it expires, so its fencing must wait for that.
   bool has_promised_lease = false;

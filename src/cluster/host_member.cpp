@@ -17,11 +17,11 @@ class HeartbeatHostMember final : public HostMember {
                       const HostMemberOptions& options)
       : context_(context),
         observer_(observer),
-        may_join_(!options.is_join_deferred),
+        is_join_deferred_(options.is_join_deferred),
         client_(context,
                 {HostHeartbeat{.name = context.node.name,
                                .address = context.node.address,
-                               .is_leaving = !may_join_}},
+                               .is_join_deferred = is_join_deferred_}},
                 options),
         move_file_(context, [this] { publish_state(); }) {
     client_.serve_loop(context.loop, [this](const ViewPointer& view) { handle_view(view); });
@@ -35,7 +35,7 @@ class HeartbeatHostMember final : public HostMember {
   }
 
   void start_joining() override {
-    may_join_ = true;
+    is_join_deferred_ = false;
     publish_state();
   }
 
@@ -168,6 +168,7 @@ class HeartbeatHostMember final : public HostMember {
       heartbeat.identity = identity_;
       heartbeat.ended_epoch = ended_epoch_;
       heartbeat.is_leaving = is_leaving_ || (!identity_ && !may_join_);
+      heartbeat.is_join_deferred = is_join_deferred_;
       heartbeat.has_promised_lease = has_promised_lease_;
       heartbeat.last_move = move_file_.get_durable_move();
       content.lease = lease_;
@@ -182,7 +183,8 @@ class HeartbeatHostMember final : public HostMember {
   std::optional<HostIdentity> fencing_identity_;  // Until a view shows the epoch bump.
   HostEpoch ended_epoch_{};
   bool has_promised_lease_ = false;
-  bool may_join_;
+  bool is_join_deferred_;
+  bool may_join_ = true;
   bool is_leaving_ = false;
   Callback<Status> on_left_;
   std::unique_ptr<Timer> leave_timer_;

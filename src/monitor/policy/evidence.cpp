@@ -150,7 +150,7 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
       evidence.running_hosts.push_back(host);
     }
     // A host that could get no lease would only make the others wait for it.
-    if (host != nullptr && !host->identity && !host->is_leaving &&
+    if (host != nullptr && !host->identity && !host->is_leaving && !host->is_join_deferred &&
         record.heartbeat.release.newest_wire_version >= view.wire_level &&
         !is_unanswered(record.heartbeat) && registry.is_recent(record, now)) {
       evidence.joiners.push_back(&record.heartbeat);

@@ -185,6 +185,26 @@ TEST_F(MemberTest, LeaveDuringAJoinStopsTheHost) {
   }
 }
 
+// The last heartbeat that the next leader has of the host is from the time of its crash drain.
+TEST_F(MemberTest, HeartbeatFromBeforeADeferredJoinIsNoRequestToLeave) {
+  for (const NodeConfig& next_leader : config.monitors) {
+    get_process("host-1").kill_process();
+    start_node("host-1", {.is_join_deferred = true});
+    simulator.run_for(1s);
+    StubHost& host = get_host("host-1");
+    ASSERT_FALSE(host.identity);
+    SimulatedNetwork& network = simulator.get_network();
+    network.cut_link(get_machine("host-1"), get_machine(next_leader.name));
+    host.get_member().start_joining();
+    ASSERT_TRUE(wait_until([&] { return host.has_lease(); }));
+    const HostEpoch epoch = host.identity->epoch;
+    find_monitor(next_leader.name)->start_election();
+    simulator.run_for(1s);
+    EXPECT_EQ(get_entry("host-1").epoch, epoch) << next_leader.name;
+    network.heal_all_links();
+  }
+}
+
 TEST_F(MemberTest, HostThatResumesIsNoLongerRemoved) {
   get_process("host-1").pause_process();
   simulator.run_for(2s);

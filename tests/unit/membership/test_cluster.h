@@ -82,10 +82,10 @@ class ViewChecker {
 
 class StubHost final : public HostMemberObserver {
  public:
-  StubHost(SimulatedProcess& process, ViewChecker& checker)
+  StubHost(SimulatedProcess& process, ViewChecker& checker, const HostMemberOptions& options)
       : process_(process),
         checker_(checker),
-        member_(create_host_member(process.get_context(), *this)) {}
+        member_(create_host_member(process.get_context(), *this, options)) {}
 
   void on_epoch_start(HostIdentity new_identity, std::shared_ptr<const Lease> new_lease,
                       ViewPointer view) override {
@@ -226,11 +226,11 @@ class TestCluster {
     ASSERT_TRUE(wait_until([this] { return is_healthy(); }));
   }
 
-  void start_node(const std::string& name) {
+  void start_node(const std::string& name, const HostMemberOptions& host_options = {}) {
     SimulatedProcess& process = simulator.start_process(name);
     Instance& instance = instances_[name] = {&process};
     if (name.starts_with("host")) {
-      instance.host = &process.create_object<StubHost>(process, checker);
+      instance.host = &process.create_object<StubHost>(process, checker, host_options);
     } else if (name.starts_with("target")) {
       instance.target = &process.create_object<StubTarget>(process.get_context(), checker);
     } else if (start_monitor) {
