@@ -73,6 +73,7 @@ Datagrams would survive more loss, at the price of a second port and a second ki
 
 The expected failure lost 12 consecutive segments of every connection, from a healthy state. No handshake and no message passes that within 25 s, so its waiters need the fence, as behind a cut.
 `test_packet_loss_fences_nobody` now has that schedule for 5 s after a recovery, and `test_loss_that_lets_no_message_through_does_not_block_a_waiter` requires the fence.
+A [second check](../review-liveness.md) found that test looser, and restored the old one as the expected failure `test_bursts_of_packet_loss_fence_nobody`.
 
 **Resets.** A read that a whole session has not answered is split into its blocks, under the pin of the whole. 256 KiB at 64 KiB/s with a reset every second now arrive within 8 s; before, they never did.
 A metadata write and a direct operation stay atomic, so a session must be long enough for one of them. Otherwise the holder is fenced after `stall_timeout`, unless most hosts are being reset.

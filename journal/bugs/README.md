@@ -73,7 +73,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K52](K52-recovery-in-a-full-store.md): No disk opened after a rollback in a full store
 - [K53](K53-short-cut-fences-host.md): A cut of one second fenced a host after its link was back
 - [K54](K54-outage-of-all-hosts.md): An outage of all hosts' links fenced some of them afterwards
-- [K55](K55-packet-loss.md): Packet loss and repeated resets fenced a host
+- [K55](K55-packet-loss.md): Packet loss and repeated resets fenced a host; long bursts of loss still do
 - [K56](K56-listing-fences-paused-host.md): `disk list` during a host's pause got it fenced
 - [K57](K57-dead-host-during-resync.md): A dead host was not fenced while a resync ran
 - [K58](K58-resync-stalls-and-restarts.md): A resync stalls saved writes on a busy link, and starts again when it is interrupted
