@@ -52,8 +52,10 @@ std::vector<Interval> list_admission_waits(const History& history,
     if (&other_client != &client) {
       waits.emplace_back(other.end_time, std::min(history.connections[other.connection].close_time,
                                                   operation.end_time));
-    } else if (other.end_time <= operation.start_time) {
-      return {};
+    } else if (other.end_time <= operation.start_time &&
+               history.connections[other.connection].close_time >
+                   history.connections[operation.connection].connect_time) {
+      return {};  // A process that has closed the disk in between is a new client.
     }
   }
   std::erase_if(waits, [](const Interval& wait) { return wait.first >= wait.second; });
