@@ -151,6 +151,7 @@ One run each on a quiet machine of 32 AMD EPYC cores, in memory, with 16 s of wa
 | The same with 6 groups | 60; 10,600 | 289 | 10.5 + 6.4 | 0.08 |
 
 The boot's p99 is 87 and 22 ms in its first two seconds, while 2,400 opens take 1.35 s, and 2.1 to 3.2 ms afterwards. The evacuation's is 13 ms in its own second, and 2.5 to 4.8 in the others.
+Profiles of the boot and of `fleet-cold-reads` at `--scale 8` are flat: no function of ours has 2% of a host or a target.
 
 ### The threads were not the limit of misaligned writes
 
