@@ -115,3 +115,82 @@ One log for all threads of a target would save two thirds of the log's requests.
 that several threads own, and so another format and another recovery. It was not built: the log write
 and the wait for it are half of a flush, the disk alone needs 0.5 ms for both, and the full job is
 bound by the disk's bytes and not by its requests.
+
+## The order of a turn, a send thread, and a fourth data thread
+
+The figures in this section are from an idle virtual machine with 32 AMD EPYC cores, with the stores in memory and placed threads. The variants rotated every 1.5 s within one
+run, and a cell is the median over intervals of 0.5 s. That leaves out rare stalls, so a whole run's p99 is higher. Commit 0e6e134b has the driver and the switches.
+
+### Roofline
+
+A saved write needs four messages: the write, its record, the acknowledgement and the commit notice. The floor sends those, and takes 128 us of the targets' time for each
+of 21,000 flushes per second. Our threads take about as much for each record, but had 35,000 records per second, and 6.3 TCP segments for each flush. The rest are background write-back,
+pings, shared blocks, first writes and cold reads. The profile is flat: AES-GCM has 10% of a data thread's work, waking the hosts 10%, and copies in user space 6%. No single copy has 2%, so none was removed.
+
+### Each change by itself
+
+At 150,000 ops/s, after a warm-up of 30 s; 14 intervals each, steal 0.04.
+
+| Variant | p50 / p99, ms | Cores: hosts + targets | Result |
+|---|---|---|---|
+| Three data threads | 0.92 / 2.03 | 8.5 + 6.0 | |
+| A: a flush carries the blocks that expire within 50 ms (97298e55) | 0.89 / 1.99 | 8.5 + 6.0 | **Kept** |
+| A and B: replication sends first, and a turn sees its own tmpfs write (5026b445) | 0.83 / 1.91 | 8.4 + 6.0 | **Kept** |
+| A and B, with those sends before the disk submission | 0.81 / 1.98 | 8.4 + 6.0 | No gain |
+| A and B, with all sends before it | 0.87 / 2.12 | 8.5 + 6.0 | Worse |
+| A and B, with commits answered before new requests are read | 0.88 / 2.08 | 8.4 + 6.0 | Worse |
+| A, B and a thread that sends the replies (7c5b6ca1) | 0.83 / 1.93 | 8.2 + 8.0 | Reverted |
+| The same with Reno; with acknowledgements on that thread; with replication before the submission; with compaction writes of 16 blocks | 1.71; 1.73; 1.69; 1.67 | 8.2 + 7.9 | Equal, so the thread alone probably has 1.7 too |
+| The same with one CPU for each host; with four for each 16 | 0.72 / 1.64; 0.78 / 1.75 | 7.6; 8.1 + 8.0 | Not adopted: [busy hosts could share one](thread-placement.md) |
+| **Four data threads**, in the next run, 10 intervals each: alone; with A and B | 0.72 / 1.67; 0.77 / 1.67 | 8.3 + 8.0 | **Kept** |
+| Four data threads and the send thread | 0.73 / 1.90 | 8.1 + 9.8 | The hosts lose two CPUs |
+
+The p99 of A and of B is within the noise. A's own gain is in messages: 5.7 segments for each flush instead of 6.3, and 3% less CPU time on the targets, for 0.5% more appended bytes (two
+concurrent pairs at `--scale 16`, without polling). Without any background write-back, a short series had 0.94 / 2.01 against 1.04 / 2.39, which bounds that gain.
+
+I expected the send thread to beat a fourth data thread, because it needs no log. It gains as much at 150,000 ops/s for the same two cores, but does not carry 300,000:
+
+| 300,000 ops/s, with A and B; 6 intervals each, steal at most 0.06 | Writes over 256 KiB on a worker | Inline (a4858ee4) |
+|---|---|---|
+| Three data threads | | 5.47 / 120 |
+| Three, and the send thread | 4.51 / 470 | 2.74 / 54 |
+| **Four** | 1.74 / 7.73 | **1.30 / 4.60** |
+| Four, and the send thread | | 1.29 / 4.61 |
+
+A tmpfs write holds the file's lock, and a worker shares its CPUs with the hosts. A stall made the batches large, large batches went to workers, and those stalled the other threads: under a backlog, turns of
+over 1 ms spent 655 us in the submission. Inline writes gain nothing on a real disk. On a busy machine `sequential-writes` had 240, 264 and 272 MB/s with them, and 248, 199 and 253 without.
+
+`cluster up` chooses four threads only for a large cluster on a large machine. The configuration's default stays 3: `format` does not know a target's CPUs, and each log adds
+three blocks for each of its batches to a disk that is usually the limit. Six threads and 12 shards had 0.97 / 4.69 in one run with a steal time of 0.59, in which the hosts had only 12 CPUs.
+
+The first seconds after a prefill mislead. The prewriter still holds the file's lock, and hosts return their crash logs' chunks. Four chunks at once stalled a host for about 2.3 ms, so it now returns one (090c79ca);
+that was not measured again.
+
+### Whole runs of the result
+
+One run each, with four threads unless stated, on another machine of that kind. Its processors waited for the hypervisor far longer, and three of the five runs have too much steal time to count.
+
+| Run | Seconds | p50 / p99, ms | Cores | KB per operation | Steal |
+|---|--:|---|---|--:|--:|
+| In memory, 150,000 ops/s | 30 | 0.84 / 2.41 | 8.4 + 7.9 | | 0.11 |
+| 300,000 ops/s, without a backlog | 40 | 2.79 / 29 | 12.9 + 8.1 | | 0.95 |
+| `fleet-misaligned`, which reaches its rate | 10 | 3.90 / 232 | 10.8 + 8.1 | | 0.55 |
+| On the disk, 75,000 ops/s, half size, three threads | 15 | 1.90 / 822; 2.2 to 2.6 until the disk throttled | 5.0 + 5.9 | 9.6 | 0.01 |
+| The same with four | 15 | 10.9 / 1,510 | 5.7 + 7.5 | 8.6, under a backlog | 1.82 |
+
+So the cost of a fourth log on a disk is unmeasured.
+
+## Each goal, its bottleneck, and the designs built
+
+The floor ran once at the end of the rotating series: a p99 of 1.44 and 1.89 ms at steal times of 0.2 and 0.4, on 5.7 + 2.7 cores, and 3.39 ms at 300,000 ops/s (steal 0.9).
+
+| Goal | Now | Bottleneck | Designs built, and their figures |
+|---|---|---|---|
+| In memory, p99 1.5 ms | Missed: 1.67 in the median interval; 1.74 and 2.41 for whole runs | Four waits for a data thread's turn, and the wake-ups of hosts | A fourth thread, 1.67; a send thread, 1.7; four orders of a turn, 1.91 to 2.12; against 2.03 |
+| 10.8 cores | Missed: 14.4 with three threads, 16.3 with four | Polling on the targets; a host's wake-up and cold caches for each request | No polling: 8.9 + 4.8 cores, but a p99 of 2.95 against 2.39 (4 intervals, just after the prefill). One CPU for each host: 7.6 instead of 8.2. Fewer messages: 3% on the targets. [A profile-guided build](compiler-optimization.md): 4% |
+| 300,000 ops/s, p99 5 ms | Missed: 4.6 in the median interval; 6.5 for that run with all its variants; 29 with steal time | The data threads and the tmpfs lock, and then the machine: 28 of 32 cores are busy | A fourth thread, 4.6; a send thread, 54; against 120 |
+| On the disk, p99 2 ms | Missed: seconds (K740); 2.2 to 2.6 at 75,000 ops/s while the disk is fast | The disk throttles to 330 to 550 MB/s, and two plain copies at 75,000 ops/s are 430 | [Copying and filling](store-generations.md#the-disk-still-throttles); [a queue at the hosts, and raw segments](disk-overload.md); [a common log](shared-log.md); [writes in flight](target-data-path.md#on-the-disk) |
+| 7.7 KB for each operation | Missed: 8.6 to 9.6 | Data and metadata take 6.1 and compaction 1.8, which leaves nothing for a batch's header, end marker and parity (2.0) | [Copying, 0.48 bytes for each byte, and filling, 0.28](store-generations.md#three-designs); [500 us between log writes](target-data-path.md#on-the-disk), 15.6 blocks in a batch instead of 14.4; [raw segments](disk-overload.md#a-new-store-is-written-once) |
+| Quiet disks under overload, p99 10 ms | Missed: 30 to 150 ms (K690) | Batches of 3 to 4 ms cost a disk 5 to 7% of its rate | [Two controllers](fair-scheduler.md#work-conservation): one for a delay of 2 ms, with 25 to 44 ms for the quiet disks and seconds for the others; one for a standing queue, with 32 to 363 ms |
+
+Nothing new was built for the last three rows.
