@@ -35,3 +35,6 @@ observes for 100 s instead of 25 s.
 
 This was reading, and 700 new simulator seeds. Of the first 600, all skipped a zeroing, 127 recovered after a rollback, 104 abandoned a lock wait,
 73 refused an optional request, and 2 split a read. None reused a digest, suspended a resync, saved a tail's floor or moved a disk: only their own tests cover those.
+
+On real processes, three hosts wrote a counter to five extents of a shared disk in a fixed order, in bursts, while it was exported for 88 s.
+All 770 exports that succeeded were of one instant, and 438 failed because the disk had changed. The last 136 reused 12,365 digests.
