@@ -134,6 +134,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [review-overrides](review-overrides.md): Overrides, quotas, metadata repair and client guards, where they meet
 - [review-recovery](review-recovery.md): Aimed histories against the crash log, resumption, moves and spares
 - [review-upgrade](review-upgrade.md): Interrupted upgrades from 0.2.0, power cuts and store replacements on real processes
+- [review-membership](review-membership.md): Added and removed monitors, and old monitor disks against a retired pair
 - [review-liveness](review-liveness.md): A second reading of empty grants, cancelled locks, the deferred join and retired pairs
 - [audit-specifications](audit-specifications.md): The code against the documents of what it relies on
 - [audit-manual](audit-manual.md): Paths to lost data in the defaults, limits and recipes

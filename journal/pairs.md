@@ -63,7 +63,7 @@ After `pair remove`, the empty pair's targets had to keep running. Without them 
 |---|---|
 | Treat every closed and empty pair as needing no targets | Rejected. `pair reopen` exists, so old disks of the monitors could show a pair as empty that has disks again, and no log would expose them |
 | List the retired pairs in pair 0's view | Rejected. Two views must then agree that the pair is empty |
-| An irreversible `pair retire`, in the pair's own view | Chosen. Every later view is retired too, so its cold start needs no log |
+| An irreversible `pair retire`, in the pair's own view | Chosen. Its cold start needs no log, once a log [has recorded the retirement](review-membership.md) |
 
 The monitors report a retired pair without targets, shards and hosts, so that health, metrics, fences and upgrades needed no case for it. Its consensus keeps running.
 

@@ -41,7 +41,8 @@ struct PairClosure {
   bool is_closed = false;
 };
 
-// Sets View::is_retired. The pair must be closed, and its complete filter must count no name.
+// Succeeds once View::is_retired is set. The pair must be closed, and its complete filter must
+// count no name.
 struct PairRetirement {};
 
 // Makes the filter incomplete. The sender holds all creation locks while it inserts any names.

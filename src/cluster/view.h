@@ -238,8 +238,9 @@ struct View {
   std::vector<NodeAddress> added_targets;
   uint64_t checksum_key = 0;  // See BlockChecksum. Zero until a target has opened its store.
   NameFilter name_filter;
-  bool is_closed = false;  // By `pair remove`. The name filter refuses additions.
-  // By `pair retire`, for good. The pair is empty, has no hosts, and needs no targets.
+  bool is_closed = false;    // By `pair remove`. The name filter refuses additions.
+  bool is_retiring = false;  // From `pair retire` on. The pair cannot be reopened.
+  // Once the log has recorded `is_retiring`. The pair is empty, has no hosts, and needs no targets.
   bool is_retired = false;
 };
 

@@ -47,7 +47,11 @@ class RequestHandler {
     if (!decision) {
       co_return forward_error(decision);
     }
-    co_return co_await commit_decision(std::move(*decision));
+    Status status = co_await commit_decision(std::move(*decision));
+    if (status && std::holds_alternative<PairRetirement>(request.change)) {
+      status = co_await wait_as_leader([this] { return monitor_->get_view().is_retired; });
+    }
+    co_return status;
   }
 
   Task<Result<SpareOfferReply>> answer_offer(const SpareOffer& offer) {

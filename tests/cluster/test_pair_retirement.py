@@ -10,7 +10,7 @@ from attachments import attach_export, open_refused_export
 from clients import open_disk, run_qemu_io
 from harness import MIB, wait_until
 from test_added_monitors import count_monitors
-from test_old_disks import start_nodes
+from test_old_disks import copy_disks, exchange_disks, start_nodes
 from test_pairs import get_targets
 from verifying_load import run_load
 
@@ -76,6 +76,23 @@ def test_cold_start_and_added_monitors_need_no_retired_target(cluster):
     check_service(cluster)
     cluster.reopen_cluster("--monitors", 5)
     assert count_monitors(cluster) == [5, 5]
+
+
+def test_monitor_disks_from_before_the_retirement_do_not_reopen_the_pair(cluster):
+    """The retired view would hide a disk that is created afterwards, once its disks return."""
+    cluster.run_cli("pair", "remove", 1)
+    copy_disks(cluster.monitors)
+    cluster.run_cli("pair", "retire", 1)
+    cluster.cut_power(cluster.nodes)
+    exchange_disks(cluster, cluster.monitors)
+    start_nodes(cluster.monitors + cluster.targets)
+
+    def is_view_exposed():
+        assert cluster.try_cli("pair", "reopen", 1, "--timeout", "1s").returncode != 0
+        lines = cluster.try_cli("status").stdout.splitlines()
+        return any("pair 1:" in line and "the monitors' state is old" in line for line in lines)
+
+    wait_until(is_view_exposed, "the logs of pair 1 expose its view")
 
 
 def test_only_an_empty_pair_is_retired_and_never_used_again(cluster):

@@ -192,7 +192,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
     raise_epoch_floor(round);
     return round.draft.take_decision();
   }
-  // I22: every view after a retirement is retired too, so no log can show anything that matters.
+  // I22: see finish_retirement().
   if (view.is_retired && evidence.is_cold_start(view)) {
     confirm_view(evidence, round.draft);
     return round.draft.take_decision();
@@ -209,7 +209,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
     }
     return round.draft.take_decision();
   }
-  if (renumber_cold_start(round) || apply_override_rules(round)) {
+  if (renumber_cold_start(round) || apply_override_rules(round) || finish_retirement(round)) {
     return round.draft.take_decision();
   }
   if (settings.lease_timeout > view.max_lease_timeout) {
