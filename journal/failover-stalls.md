@@ -135,3 +135,9 @@ and `perf` put 37 ms of that into `exit_mmap`. The index grows with the store, s
 
 The child is the last user of the memory, so the target's exit closes the sockets at once. `ps` shows it as `memory-holder`, with the target's command line and resident size.
 A SIGKILL to the whole group ends both, and then has the old delay.
+
+I landed it without measuring the socket's close again, and at full load it gained nothing: the failover came after 54, 67 and 58 ms. The mapping of each io_uring keeps its pending
+requests, and those keep their sockets. The child now unmaps the rings first. A target of 1.3 GiB on four busy cores then closed its first socket after 8 ms instead of 26, in one run each.
+
+At full load the failover still came after 71, 82 and 61 ms, and the stall was 107, 129 and 89 ms. So the gain at that size is not established, and those 60 ms have another cause too.
+The cancellation of the requests of about 500 connections, and the monitors' several views in a row, were not timed.

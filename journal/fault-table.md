@@ -91,3 +91,32 @@ was 2.5 to 10 cores, so they cannot exclude a small one:
 - A host that crashed, was fenced and missed a failover joined only after 5 s. The guess that its drain waits for every shard although one has failed was incomplete. The drain had no view, and addressed the former primary,
   which keeps a host's connection as a standby and never answers. The host now receives views during the drain, without asking for an epoch, and a newer shard epoch ends that shard's drain (`test_drain_does_not_wait_for_a_former_primary`).
 - With stores of 3 GiB, a host had only 154,000 to 165,000 locks after writes to 200,000 extents, and with 6 GiB all. That was not traced.
+
+## The second series
+
+[The manual](../docs/reference/performance.md#faults) now has commit `e903a3dd`; the results above are those of `8195fb58`. All rows had first passed twice at a twelfth of the size,
+which needed `--scale` to divide the lost host's locks too. The spare now gets the CPUs of the target that it replaces.
+
+**Pacing of the copy.** One full-size run each, with `target-killed`:
+
+| Share of the foreground's bytes; window of a busy shard | Resync, s | Its p99, ms | p99 before; with one target |
+|---|--:|--:|---|
+| 1/2; 64 KiB, which is kept | 5.1 | 15.9 | 4.5; 3.9 |
+| 1/16; 32 KiB | 11.7 | 7.9 | 3.6; 4.2 |
+| 1/16; 16 KiB | 20.0 | 6.2 | 2.9; 3.4 |
+
+Each is only a change of two constants in `copy_pacer.h`. Half of the p99 costs over twice the time with one copy, and even four times that time misses the goal. One target alone nearly
+doubles the p99 already. The first row has a change of its own: the writers' grant no longer comes from the copy's controller, which reacted to a queue of 10 ms and probed at 1 MB/s.
+The p99 was 19 to 80 ms before it and 7 to 16 after it, but other changes lie between those commits.
+
+**The spare's stall** recurred in all three runs, 6 to 8 s into the copy. I had suspected a fail-back whose pause expires. At a quarter of the size, it began with the metadata shard's
+`in_sync` event, and ended 1 s later, with a longest stall of 532 ms. That shard's hand-over at the end took only 40 ms. So metadata commits are slow just after the joiner has published
+its staged copy. Whether they wait for that publication or behind the copy of the data shards in the same log is open.
+
+**A silent target** fails over after 693 to 768 ms, and the last reclaim takes 80 to 100 ms more. Only a shorter `target_timeout` would meet the goal, at the risk of needless exclusions.
+
+**An idle copy** was not measured on a quiet machine. On four busy cores, 2 GiB of whole extents took 4.1 s, which is 520 MB/s against a goal of 1,000. The profile was flat, with memory copies first.
+Under the full load the spare copied 257 and 385 MB/s.
+
+**A recovered target** was in sync 24 to 27 s after its slow drive's repair. In F2's reproduction the longest flush took 0.61 s, and the monitors cleared the mark 2, 13 and 15 s after the
+errors; the resync then ended at once. That fits the slow samples that stay for 10 s.
