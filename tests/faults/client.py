@@ -38,6 +38,8 @@ class RecordingClient:
         """`hosts` maps names to NBD sockets."""
         self.recorder = Recorder(directory, name)
         self.disk = disk
+        # If not empty, it replaces `disk` in the content of the cells.
+        self.encoding_name = ""
         self.hosts = hosts
         self.host = ""
         self.handle: Any = None
@@ -64,7 +66,8 @@ class RecordingClient:
     def _encode_new_values(self, request: Request, count: int) -> bytes:
         request.values = self.recorder.allocate_values(count)
         cells = enumerate(request.values, request.first_cell)
-        return b"".join(encode_cell(self.disk, cell, value) for cell, value in cells)
+        name = self.encoding_name or self.disk
+        return b"".join(encode_cell(name, cell, value) for cell, value in cells)
 
     def _run_request(self, request: Request, send: Callable[[], Any]) -> str:
         if self.handle is None and (result := self.open_disk()) != SUCCESS:
@@ -82,7 +85,8 @@ class RecordingClient:
             data, request.result = None, self._describe_error(error)
         request.end = read_clock()
         if request.kind == "read":
-            request.values = decode_cells(self.disk, request.first_cell, bytes(data or b""))
+            name = self.encoding_name or self.disk
+            request.values = decode_cells(name, request.first_cell, bytes(data or b""))
         self.last_values = request.values
         self.recorder.record_reply(request)
         return request.result

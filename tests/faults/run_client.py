@@ -27,6 +27,7 @@ from history import (
     SINGLE_WRITER_PREFIX,
     SUCCESS,
 )
+from snapshot_load import SnapshotLoad
 
 HOT_CELL_COUNT = 8
 RETRY_INTERVAL = 0.05
@@ -227,7 +228,7 @@ def parse_options() -> argparse.Namespace:
         help="a successor or a migration moves to the next one",
     )
     parser.add_argument(
-        "--mode", choices=[*CLIENT_CLASSES, "temporary", "read-all"], default="random"
+        "--mode", choices=[*CLIENT_CLASSES, "temporary", "snapshots", "read-all"], default="random"
     )
     parser.add_argument("--extents", type=int, required=True)
     parser.add_argument("--cells", type=int, required=True, help="used in each extent")
@@ -236,7 +237,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--migration-period", type=int, default=0, help="in requests")
     parser.add_argument("--request-limit", type=int, default=0, help="of each client process")
     parser.add_argument("--restart-delay", type=float, default=RETRY_INTERVAL, help="in seconds")
-    parser.add_argument("--config", help="of the cluster, for the modes `attached` and `temporary`")
+    parser.add_argument("--config", help="of the cluster, for the modes that run commands")
     return parser.parse_args()
 
 
@@ -245,6 +246,9 @@ def main() -> None:
     sockets = dict(entry.split("=", 1) for entry in options.hosts)
     if options.mode in CLIENT_CLASSES:
         return run_generations(options, sockets)
+    if options.mode == "snapshots":
+        load = SnapshotLoad(options.directory, options.name, sockets, options.config)
+        return load.run_until_killed()
     client = Client(options.directory, f"{options.name}.0", options.disk, sockets)
     (read_all_cells if options.mode == "read-all" else cycle_temporary_disks)(client, options)
 
