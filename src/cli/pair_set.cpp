@@ -15,15 +15,6 @@ PairSet::PairSet(AdminContext context, std::span<const NodeAddress> added_target
   }
 }
 
-PairSet::PairSet(AdminContext context, const ClusterStatus& status)
-    : PairSet(context, status.view.added_targets) {
-  retired_pairs_ = status.retired_pairs;
-}
-
-bool PairSet::is_retired_target(const std::string& name) const {
-  return find_node(cluster_, NodeRole::target, name) && is_retired(find_node_pair(cluster_, name));
-}
-
 void PairSet::adopt_replacements(PairIndex pair, const View& view) {
   for (size_t index = 0; index < view.targets.size(); ++index) {
     if (const TargetEntry& entry = view.targets[index]; entry.replacement_count != 0) {
@@ -121,7 +112,7 @@ void PairSet::merge_value(Json& total, size_t index, const Json& value) const {
 
 Task<PairSet> discover_pairs(AdminContext context) {
   const Result<ClusterStatus> status = co_await fetch_quorum_status(context.loop, context.cluster);
-  co_return status ? PairSet(context, *status) : PairSet(context);
+  co_return status ? PairSet(context, status->view.added_targets) : PairSet(context);
 }
 
 Task<PairSet> discover_targets(AdminContext context) {

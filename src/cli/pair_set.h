@@ -5,7 +5,6 @@
 
 #include "cli/admin_client.h"
 #include "cli/output.h"
-#include "monitor/monitor_admin.h"
 
 namespace fencevol {
 
@@ -14,16 +13,10 @@ class PairSet {
   // The pairs of the configuration file, and those of View::added_targets that the file lacks.
   explicit PairSet(AdminContext context, std::span<const NodeAddress> added_targets = {});
 
-  // The pairs that `status`, which is of pair 0, lists in addition.
-  PairSet(AdminContext context, const ClusterStatus& status);
-
   // Substitutes the spares that `view` has as targets. It invalidates the pair's context.
   void adopt_replacements(PairIndex pair, const View& view);
 
   uint32_t get_count() const { return configs_.size(); }
-  bool is_retired(PairIndex pair) const { return std::ranges::count(retired_pairs_, pair) != 0; }
-  // Whether `name` is a target of a retired pair.
-  bool is_retired_target(const std::string& name) const;
   // The contexts are valid until this object is moved or destroyed.
   AdminContext get_context(PairIndex pair) const;
   AdminContext get_node_context(const std::string& node_name) const;
@@ -34,15 +27,6 @@ class PairSet {
   Task<std::vector<Result<Value>>> call_each_pair(Call call) const {
     return call_each_node<Value>(configs_, [this, call](const ClusterConfig& config) {
       return call(get_context(config.pair));
-    });
-  }
-
-  // The same for calls that need the pair's targets. The result of a retired pair is Value{}.
-  template <class Value, class Call>
-  Task<std::vector<Result<Value>>> call_each_active_pair(Call call) const {
-    return call_each_pair<Value>([this, call](AdminContext pair) {
-      const auto return_empty_value = []() -> Task<Result<Value>> { co_return Value(); };
-      return is_retired(pair.cluster.pair) ? return_empty_value() : call(pair);
     });
   }
 
@@ -75,7 +59,6 @@ class PairSet {
   EventLoop* loop_;
   ClusterConfig cluster_;
   std::vector<ClusterConfig> configs_;
-  std::vector<PairIndex> retired_pairs_;
 };
 
 // Includes the pairs that only the monitors know, if one answers.

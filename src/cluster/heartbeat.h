@@ -121,7 +121,6 @@ struct HeartbeatAcknowledgement {
   uint32_t pair_count = 1;
   uint32_t first_pair_monitor_count = 0;        // That majority is one of the monitors of pair 0.
   std::vector<PairIndex> pairs_awaiting_hosts;  // See ReportedPairs.
-  std::vector<PairIndex> retired_pairs;
 };
 
 struct HeartbeatRejection {

@@ -438,9 +438,6 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
       reported_pairs_.confirmation_time = TimePoint{*time};
     }
   }
-  if (acknowledgement.retired_pairs.size() > reported_pairs_.retired_pairs.size()) {
-    reported_pairs_.retired_pairs = acknowledgement.retired_pairs;
-  }
   if (acknowledgement.accepted_version) {
     reported_pairs_.pairs_awaiting_hosts = acknowledgement.pairs_awaiting_hosts;
   }

@@ -55,7 +55,6 @@ struct ReportedPairs {
   // They need the hosts' records of moves (I22), or a rebuild of the name filter, so idle hosts
   // must join them too. Pair 0 is also listed while it has more monitors than the reporting pair.
   std::vector<PairIndex> pairs_awaiting_hosts;
-  std::vector<PairIndex> retired_pairs;
 };
 
 class HostMember {

@@ -41,10 +41,6 @@ struct PairClosure {
   bool is_closed = false;
 };
 
-// Succeeds once View::is_retired is set. The pair must be closed, and its complete filter must
-// count no name.
-struct PairRetirement {};
-
 // Makes the filter incomplete. The sender holds all creation locks while it inserts any names.
 struct NameFilterReset {};
 
@@ -63,8 +59,7 @@ struct NameFilterRebuild {
 // addition.
 struct NameFilterRequest {
   ClusterId cluster_id{};
-  std::variant<NameAddition, NameFilterReset, NameFilterRebuild, PairClosure, PairRetirement>
-      change;
+  std::variant<NameAddition, NameFilterReset, NameFilterRebuild, PairClosure> change;
 };
 
 }  // namespace fencevol

@@ -98,10 +98,6 @@ std::string_view get_part_name(SlowPart part) {
   return std::array{"none", "disk", "link", "reads"}.at(to_integer(part));
 }
 
-std::string describe_retirement(PairIndex pair) {
-  return fmt::format("pair {} is retired, and can never be used again", pair);
-}
-
 std::string describe_hold(std::string_view host_name) {
   return fmt::format("{0} is fenced and held until `fencevol host unfence {0}`", host_name);
 }

@@ -184,8 +184,7 @@ struct View {
   }
   // Whether the name filter covers every disk. A forced shard may have restored deleted ones.
   bool is_name_filter_complete() const {
-    return is_retired ||
-           (name_filter.rebuilt_version == get_name_filter_version() && unverified_shards.empty());
+    return name_filter.rebuilt_version == get_name_filter_version() && unverified_shards.empty();
   }
   // For the view of `pair`. While a cluster has one pair, hosts add no names to its filter.
   bool can_have_name_filter(PairIndex pair) const {
@@ -238,10 +237,7 @@ struct View {
   std::vector<NodeAddress> added_targets;
   uint64_t checksum_key = 0;  // See BlockChecksum. Zero until a target has opened its store.
   NameFilter name_filter;
-  bool is_closed = false;    // By `pair remove`. The name filter refuses additions.
-  bool is_retiring = false;  // From `pair retire` on. The pair cannot be reopened.
-  // Once the log has recorded `is_retiring`. The pair is empty, has no hosts, and needs no targets.
-  bool is_retired = false;
+  bool is_closed = false;  // By `pair remove`. The name filter refuses additions.
 };
 
 struct HostIdentity {
@@ -254,6 +250,5 @@ std::string_view get_part_name(SlowPart part);
 
 // Returns the message that tells the operator and clients why the host does not serve.
 std::string describe_hold(std::string_view host_name);
-std::string describe_retirement(PairIndex pair);
 
 }  // namespace fencevol

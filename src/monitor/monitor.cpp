@@ -42,9 +42,6 @@ ViewPointer make_first_view(const ClusterConfig& cluster) {
 }
 
 HostDemand get_host_demand(const View& view, PairIndex pair) {
-  if (view.is_retired) {
-    return HostDemand::retired;
-  }
   if (view.is_move_check_pending || !view.unrecorded_moves.empty()) {
     return HostDemand::all;
   }
@@ -180,17 +177,6 @@ const Release& Monitor::get_release(MonitorId monitor) const {
   return monitor == get_id() ? get_own_release() : peers_.at(to_integer(monitor)).release;
 }
 
-std::vector<PairIndex> Monitor::list_retired_pairs() const {
-  std::vector<PairIndex> pairs;
-  const uint32_t count = process_state_ != nullptr ? process_state_->counts.load().pair_count : 0;
-  for (uint32_t index = 0; index < std::min(count, max_pair_count); ++index) {
-    if (process_state_->host_demands[index] == HostDemand::retired) {
-      pairs.push_back(PairIndex{index});
-    }
-  }
-  return pairs;
-}
-
 std::string Monitor::describe_wait() const {
   if (!consensus_.is_voter()) {
     return "it is not a monitor of the cluster; `fencevol config apply` adds it";
@@ -291,7 +277,6 @@ HeartbeatAcknowledgement Monitor::on_heartbeat(const Heartbeat& heartbeat) {
     const MonitorProcessState::Counts counts = process_state_->counts;
     acknowledgement.pair_count = counts.pair_count;
     acknowledgement.first_pair_monitor_count = counts.monitor_count;
-    acknowledgement.retired_pairs = list_retired_pairs();
     // The monitors of this pair alone may be no majority of those that count the pairs.
     if (consensus_.is_current() && counts.monitor_count > accepted.monitors.size()) {
       acknowledgement.pairs_awaiting_hosts.push_back(PairIndex{});

@@ -21,8 +21,8 @@
 namespace fencevol {
 
 // Which idle hosts are to join a pair: one for a rebuild of its name filter, or all for their
-// records of moves (I22). No host is to use a `retired` pair.
-enum class HostDemand : uint8_t { none, one, all, retired };
+// records of moves (I22).
+enum class HostDemand : uint8_t { none, one, all };
 
 // What the monitors of one process share; see HeartbeatAcknowledgement.
 struct MonitorProcessState {
@@ -76,8 +76,6 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   Duration get_stable_duration() const { return context_.loop.get_time() - stable_since_; }
   // Unknown unless `monitor` is connected.
   const Release& get_release(MonitorId monitor) const;
-  // Those whose retirement this process has seen committed.
-  std::vector<PairIndex> list_retired_pairs() const;
   // What a monitor that is not current waits for.
   std::string describe_wait() const;
 

@@ -68,17 +68,16 @@ struct ClusterStatus {
   std::string monitor_name;  // The monitor that answered.
   // Without quorum, the other fields describe the last state that the monitor knows.
   bool has_quorum = false;
-  View view;  // Has no hosts, targets or shards if the monitor has no state, or it is retired.
+  View view;  // Has no hosts, targets or shards if the monitor has no state.
   std::vector<MonitorStatus> monitors;  // Indexed by MonitorId.
   std::vector<HostStatus> hosts;        // Indexed like view.hosts.
   std::vector<TargetStatus> targets;    // Indexed like view.targets.
   std::vector<ShardStatus> shards;      // Indexed like view.shards.
   // Conditions that need an operator, such as two processes with one host name.
   std::vector<std::string> warnings;
-  bool is_view_old = false;              // No shard serves until an operator forces a target (I22).
-  bool is_view_unconfirmed = false;      // A cold start has not ended, so a newer view may be lost.
-  std::vector<SpareOffer> spares;        // The unassigned ones that the leader hears.
-  std::vector<PairIndex> retired_pairs;  // Those that the monitor's process knows of.
+  bool is_view_old = false;          // No shard serves until an operator forces a target (I22).
+  bool is_view_unconfirmed = false;  // A cold start has not ended, so a newer view may be lost.
+  std::vector<SpareOffer> spares;    // The unassigned ones that the leader hears.
 };
 
 // The leader answers ErrorCode::timeout if a requested change takes longer. The change continues.

@@ -47,11 +47,7 @@ class RequestHandler {
     if (!decision) {
       co_return forward_error(decision);
     }
-    Status status = co_await commit_decision(std::move(*decision));
-    if (status && std::holds_alternative<PairRetirement>(request.change)) {
-      status = co_await wait_as_leader([this] { return monitor_->get_view().is_retired; });
-    }
-    co_return status;
+    co_return co_await commit_decision(std::move(*decision));
   }
 
   Task<Result<SpareOfferReply>> answer_offer(const SpareOffer& offer) {
@@ -132,8 +128,7 @@ class RequestHandler {
   }
 
   bool are_settings_logged(uint64_t revision) const {
-    const View& view = monitor_->get_view();
-    return view.is_retired || view.logged_settings_revision >= revision;
+    return monitor_->get_view().logged_settings_revision >= revision;
   }
 
   // I22: a command succeeds only once old disks of the monitors cannot undo it unnoticed.
@@ -267,10 +262,6 @@ class RequestHandler {
   }
 
   Response handle_request(ForcePrimaryRequest request) {
-    if (monitor_->get_view().is_retired) {
-      co_return make_error(ErrorCode::invalid_argument, "{}",
-                           describe_retirement(context_.cluster.pair));
-    }
     Status status = co_await wait_as_leader([&] {
       return can_propose() &&
              !is_log_report_pending(monitor_->get_view(),

@@ -195,14 +195,6 @@ ClusterStatus make_cluster_status(const NodeContext& context, Monitor& monitor) 
   for (uint32_t index = 0; index < monitor.count_known_monitors(); ++index) {
     status.monitors.push_back(describe_monitor(monitor, MonitorId{index}, evidence.now));
   }
-  status.retired_pairs = monitor.list_retired_pairs();
-  if (view.is_retired) {
-    status.view.hosts = {};
-    status.view.targets = {};
-    status.view.shards = {};
-    status.warnings = {};
-    return status;
-  }
   for (size_t index = 0; index < view.hosts.size(); ++index) {
     status.hosts.push_back(describe_host(monitor, evidence, index));
   }

@@ -38,7 +38,7 @@ NameLookupReply NameDirectory::answer_lookup(const NameLookup& lookup, uint32_t 
                  .matches_all = published.is_view_unconfirmed || !view.is_name_filter_complete() ||
                                 view.name_filter.is_saturated,
                  .may_know_host =
-                     !lookup.host_name.empty() && !view.is_retired &&
+                     !lookup.host_name.empty() &&
                      (published.is_view_unconfirmed ||
                       std::ranges::count(view.hosts, lookup.host_name, &HostEntry::name) != 0)};
       std::ranges::copy_if(lookup.hashes, std::back_inserter(matches->hashes), [&](NameHash hash) {

@@ -103,7 +103,7 @@ class PairBalancer {
       co_return forward_error(activities);
     }
     usages_ = co_await fetch_pair_usages(pairs_);
-    const auto lists = co_await pairs_.call_each_active_pair<std::vector<DiskInfo>>(
+    const auto lists = co_await pairs_.call_each_pair<std::vector<DiskInfo>>(
         [](AdminContext pair) { return query_host(pair, ListDisksRequest{}, request_timeout); });
     if (Status status = pairs_.combine_errors(lists); !status) {
       co_return status;

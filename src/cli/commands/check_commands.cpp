@@ -342,7 +342,7 @@ Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFor
     }
     zeroed_disks[*pair].push_back(name);
   }
-  const auto reports = co_await pairs.call_each_active_pair<Json>([&](AdminContext pair) {
+  const auto reports = co_await pairs.call_each_pair<Json>([&](AdminContext pair) {
     options.zeroed_disks = zeroed_disks[pair.cluster.pair];
     return (pairs.get_count() == 1 ? check_pair : check_one_of_several_pairs)(pair, options,
                                                                               timeout);
@@ -353,7 +353,7 @@ Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFor
 
 Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration timeout) {
   const PairSet pairs = co_await discover_targets(context);
-  const auto reports = co_await pairs.call_each_active_pair<Json>(
+  const auto reports = co_await pairs.call_each_pair<Json>(
       [timeout](AdminContext pair) { return scrub_pair(pair, timeout); });
   co_return print_reports("scrub", pairs, reports,
                           format == OutputFormat::json ? print_json : print_scrub_text);

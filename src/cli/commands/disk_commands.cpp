@@ -31,7 +31,7 @@ Task<Result<std::vector<DiskInfo>>> make_empty_list() {
 // the other pairs are empty.
 Task<DiskLists> fetch_disk_lists(const PairSet& pairs, Duration timeout,
                                  const std::set<PairIndex>* selection = nullptr) {
-  return pairs.call_each_active_pair<std::vector<DiskInfo>>(
+  return pairs.call_each_pair<std::vector<DiskInfo>>(
       [&pairs, timeout, selection](AdminContext pair) {
         if (selection != nullptr && !selection->contains(pair.cluster.pair)) {
           return make_empty_list();

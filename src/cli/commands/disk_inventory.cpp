@@ -62,7 +62,7 @@ Task<Result<std::vector<std::string>>> find_missing_names(AdminContext context,
                                                           Duration timeout) {
   const PairSet pairs = co_await discover_pairs(context);
   const std::set<PairIndex> candidates = co_await pairs.find_candidates(request.names);
-  const auto lists = co_await pairs.call_each_active_pair<UsageList>([&](AdminContext pair) {
+  const auto lists = co_await pairs.call_each_pair<UsageList>([&](AdminContext pair) {
     return fetch_pair_usage(pair, {.names = request.names},
                             pairs.get_count() == 1 || candidates.contains(pair.cluster.pair),
                             timeout);
@@ -103,7 +103,7 @@ Task<Status> delete_existing_disk(AdminContext context, const NodeConfig& host, 
 
 Task<Status> print_disk_usage(AdminContext context, OutputFormat format, Duration timeout) {
   const PairSet pairs = co_await discover_pairs(context);
-  const auto lists = co_await pairs.call_each_active_pair<UsageList>([timeout](AdminContext pair) {
+  const auto lists = co_await pairs.call_each_pair<UsageList>([timeout](AdminContext pair) {
     return fetch_pair_usage(pair, {.measures_stored_bytes = true}, /*is_selected=*/true, timeout);
   });
   if (std::ranges::none_of(lists, [](const auto& list) { return list.has_value(); })) {

@@ -244,7 +244,7 @@ Task<Result<Json>> describe_pair_locks(AdminContext context, LockReportOptions o
 
 Task<Status> print_locks(AdminContext context, LockReportOptions options, OutputFormat format) {
   const PairSet pairs = co_await discover_targets(context);
-  const auto reports = co_await pairs.call_each_active_pair<Json>(
+  const auto reports = co_await pairs.call_each_pair<Json>(
       [&](AdminContext pair) { return describe_pair_locks(pair, options); });
   if (Json result = pairs.merge_reports(reports); !result.is_null()) {
     std::ranges::sort(result["waiters"].get_ref<Json::array_t&>(), std::greater(),

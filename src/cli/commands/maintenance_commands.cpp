@@ -53,9 +53,6 @@ Task<Result<std::vector<NodeEvent>>> fetch_all_events(const PairSet& pairs) {
           return fetch_node_events(context.get_node_loop(node), role, node.address);
         });
     for (size_t index = 0; index < nodes.size(); ++index) {
-      if (pairs.is_retired_target(nodes[index].name)) {
-        continue;
-      }
       if (!responses[index]) {
         silent_nodes.push_back(nodes[index].name);
         first_failure = first_failure ? forward_error(responses[index]) : first_failure;

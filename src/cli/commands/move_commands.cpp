@@ -67,32 +67,20 @@ Status check_pair_exists(const PairSet& pairs, PairIndex pair) {
   return {};
 }
 
-Task<Status> change_pair(AdminContext pair, decltype(NameFilterRequest::change) change,
-                         Duration timeout = request_timeout) {
-  const NameFilterRequest request{pair.cluster.cluster_id, std::move(change)};
-  const TimePoint deadline = pair.loop.get_time() + timeout;
-  do {
+Task<Status> set_pair_closed(AdminContext pair, bool is_closed) {
+  const NameFilterRequest request{pair.cluster.cluster_id, PairClosure{is_closed}};
+  for (const TimePoint deadline = pair.loop.get_time() + request_timeout;
+       pair.loop.get_time() < deadline;) {
     for (const NodeConfig& monitor : pair.cluster.monitors) {
       const Endpoint endpoint{monitor.address, name_change_channel};
-      const auto response =
-          co_await call_remote<std::monostate>(pair.loop, endpoint, request, query_timeout);
-      if (response || response.error().code == ErrorCode::invalid_argument) {
-        co_return response.map([](std::monostate) {});
+      if (co_await call_remote<std::monostate>(pair.loop, endpoint, request, query_timeout)) {
+        co_return {};
       }
     }
     co_await sleep_for(pair.loop, poll_interval);
-  } while (pair.loop.get_time() < deadline);
+  }
   co_return make_error(ErrorCode::unavailable,
                        "the monitors of pair {} have not confirmed the change", pair.cluster.pair);
-}
-
-Task<Status> find_and_change_pair(AdminContext context, PairIndex pair,
-                                  decltype(NameFilterRequest::change) change, Duration timeout) {
-  const PairSet pairs = co_await discover_pairs(context);
-  if (Status status = check_pair_exists(pairs, pair); !status) {
-    co_return status;
-  }
-  co_return co_await change_pair(pairs.get_context(pair), std::move(change), timeout);
 }
 
 // The locks of one disk protect only the disks of its pair, so all disks go to the same one.
@@ -160,7 +148,7 @@ Task<Status> move_disks(AdminContext context, std::vector<DiskInfo> disks, PairI
 
 // The count of a rebuilt filter includes unfinished creations and unsettled moves.
 Task<Result<bool>> is_pair_empty(AdminContext pair, TimePoint deadline) {
-  if (const Status status = co_await change_pair(pair, PairClosure{true}); !status) {
+  if (const Status status = co_await set_pair_closed(pair, true); !status) {
     co_return forward_error(status);
   }
   while (pair.loop.get_time() < deadline) {
@@ -226,7 +214,7 @@ Task<Status> empty_pair(AdminContext context, PairIndex pair, std::optional<Pair
     status = co_await check_no_snapshots(source);
   }
   if (status) {
-    status = co_await change_pair(source, PairClosure{true});
+    status = co_await set_pair_closed(source, true);
   }
   while (status && context.loop.get_time() < deadline) {
     const auto disks = co_await query_host(source, ListDisksRequest{}, request_timeout);
@@ -250,15 +238,12 @@ Task<Status> empty_pair(AdminContext context, PairIndex pair, std::optional<Pair
       : status;
 }
 
-Task<Status> reopen_pair(AdminContext context, PairIndex pair, Duration timeout) {
-  return find_and_change_pair(context, pair, PairClosure{false}, timeout);
-}
-
-Task<Status> retire_pair(AdminContext context, PairIndex pair, Duration timeout) {
-  const Status status = co_await find_and_change_pair(context, pair, PairRetirement{}, timeout);
-  co_return status.map([pair] {
-    print_to_standard_error(fmt::format("pair {} is retired; its targets can be stopped\n", pair));
-  });
+Task<Status> reopen_pair(AdminContext context, PairIndex pair) {
+  const PairSet pairs = co_await discover_pairs(context);
+  if (Status status = check_pair_exists(pairs, pair); !status) {
+    co_return status;
+  }
+  co_return co_await set_pair_closed(pairs.get_context(pair), false);
 }
 
 }  // namespace fencevol

@@ -21,7 +21,7 @@ Task<Result<std::vector<SnapshotInfo>>> fetch_snapshots(AdminContext context,
   std::vector<Result<std::vector<SnapshotInfo>>> lists;
   if (disk_names.empty()) {
     const PairSet pairs = co_await discover_pairs(context);
-    lists = co_await pairs.call_each_active_pair<std::vector<SnapshotInfo>>([=](AdminContext pair) {
+    lists = co_await pairs.call_each_pair<std::vector<SnapshotInfo>>([=](AdminContext pair) {
       return query_host(pair, ListSnapshotsRequest{.measures_usage = measures_usage}, timeout);
     });
     if (const Status status = pairs.combine_errors(lists); !status) {

@@ -283,10 +283,7 @@ Json convert_statuses(const PairSet& pairs, const std::vector<ClusterStatus>& st
   output["health"] = get_state_name(health);
   output["quorum"] = std::ranges::all_of(statuses, &ClusterStatus::has_quorum);
   output["spares"] = convert_spares(pairs.get_cluster_context().cluster, statuses);
-  output["hosts"] =
-      merge_hosts(merged["hosts"], std::ranges::count_if(statuses, [](const ClusterStatus& status) {
-                    return !status.view.is_retired;
-                  }));
+  output["hosts"] = merge_hosts(merged["hosts"], statuses.size());
   for (uint32_t index = 0; index < statuses.size(); ++index) {
     Json& entry = output["pairs"].emplace_back(Json{{"pair", index}});
     entries[index].erase("shards");
@@ -295,7 +292,6 @@ Json convert_statuses(const PairSet& pairs, const std::vector<ClusterStatus>& st
     const View& view = statuses[index].view;
     if (statuses.size() > 1) {
       entry["is_closed"] = view.is_closed;
-      entry["is_retired"] = view.is_retired;
       entry["name_filter"] = {
           {"is_complete", !statuses[index].is_view_unconfirmed && view.is_name_filter_complete() &&
                               !view.name_filter.is_saturated},
@@ -358,8 +354,6 @@ void print_status_text(const Json& status) {
                   {{"HEALTH", "health"},
                    {"QUORUM", "quorum"},
                    {"VIEW", "view_version"},
-                   {"CLOSED", "is_closed"},
-                   {"RETIRED", "is_retired"},
                    {"TARGETS", "targets"}},
                   shows_pair);
   }
@@ -514,9 +508,6 @@ Task<Status> print_target_statistics(AdminContext context) {
   Status status;
   for (size_t index = 0; index < responses.size(); ++index) {
     const std::string& name = pairs.get_cluster_context().cluster.targets[index].name;
-    if (pairs.is_retired_target(name)) {
-      continue;
-    }
     if (!responses[index]) {
       status = forward_error(add_error_context(name, responses[index]));
       continue;

@@ -101,7 +101,7 @@ Status destroy_removed_nodes(const LocalCluster& cluster, std::string_view name_
 
 Task<Status> check_pair_availability(AdminContext context) {
   const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
-  if (status && status->has_quorum && !status->view.is_retired &&
+  if (status && status->has_quorum &&
       std::ranges::all_of(status->shards, &ShardStatus::is_serving)) {
     co_return {};
   }

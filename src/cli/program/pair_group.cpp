@@ -24,24 +24,14 @@ class PairGroup final : public CommandGroup {
     line.add_timeout_option(remove, 7 * 24h);
     CLI::App& reopen = line.add_admin_command(
         pair, "reopen", "Let a pair accept new disks again after `pair remove`",
-        [this](AdminContext context) {
-          return reopen_pair(context, PairIndex{index_}, line_.get_timeout());
-        });
-    CLI::App& retire = line.add_admin_command(
-        pair, "retire", "End the use of an empty pair for good, so that its targets can be stopped",
-        [this](AdminContext context) {
-          return retire_pair(context, PairIndex{index_}, line_.get_timeout());
-        });
-    for (CLI::App* command : {&reopen, &retire}) {
-      line.add_timeout_option(*command, 30s);
-    }
+        [this](AdminContext context) { return reopen_pair(context, PairIndex{index_}); });
     CLI::App& reset = line.add_admin_command(
         pair, "reset", "Give up the disks of a pair that has lost both stores, and start it empty",
         [this](AdminContext context) { return reset_pair(context, PairIndex{index_}); });
     reset.add_flag("--accept-data-loss")
         ->description("The pair's former stores can never be used again")
         ->required();
-    for (CLI::App* command : {&remove, &reopen, &retire, &reset}) {
+    for (CLI::App* command : {&remove, &reopen, &reset}) {
       command->add_option("PAIR", index_, "The pair's index")
           ->required()
           ->check(CLI::Range(0U, max_pair_count - 1));

@@ -146,18 +146,15 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
     co_return forward_error(handle);
   }
   handle_ = std::move(*handle);
-  Status status;
   if (const WriterState* state = registry_.find_writer_state(*client_, disk->id)) {
     co_await await_callback(
         [&](auto done) { handle_->wait_for_closed_handles(*state, std::move(done)); });
   } else if (router != nullptr) {
-    status = co_await wait_for_former_pairs(*router);
+    co_await wait_for_former_pairs(*router);
   }
 
   // During the open, another host may have opened the disk, or the name may have changed its disk.
-  if (status) {
-    status = co_await check_open(handle_->get_info());
-  }
+  Status status = co_await check_open(handle_->get_info());
   // The open has waited for the client's closed connections. If none remains, the client is new.
   if (status && is_reopen && registry_.find_writer_state(*client_, disk->id) == nullptr) {
     increment_counter<"nbd.reopen_became_open">();
@@ -207,7 +204,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
 
 // P7: if the runtime directory is lost, only the summary in a former pair of the disk lists the
 // clients that have lost writes to it there. The reference makes the host join that pair.
-Task<Status> DiskSession::wait_for_former_pairs(PairRouter& router) {
+Task<> DiskSession::wait_for_former_pairs(PairRouter& router) {
   for (uint32_t index = 0; index < max_pair_count; ++index) {
     const auto pair_index = static_cast<PairIndex>(index);
     PairReference pair;
@@ -217,19 +214,10 @@ Task<Status> DiskSession::wait_for_former_pairs(PairRouter& router) {
           break;
         }
         pair = router.get_pair(pair_index).acquire_reference();
-        if (pair->is_retired()) {
-          co_return make_error(
-              ErrorCode::stale,
-              "process {} may be stale for disk '{}': it is older than the host process, and "
-              "retired pair {} "
-              "had the record of its writes; restart the process, or use an attachment",
-              client_->pid, handle_->get_info().name, pair_index);
-        }
       }
       co_await sleep_for(registry_.get_loop(), evidence_poll_interval);
     }
   }
-  co_return {};
 }
 
 // Once the master has the nesting locks, the release of an outer lock probes this host. An earlier

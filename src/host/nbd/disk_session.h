@@ -89,7 +89,7 @@ class DiskSession {
   // Fails if the client is stale for `disk`, or has closed.
   Task<Status> check_open(DiskInfo disk);
   // Also returns if the client closes.
-  Task<Status> wait_for_former_pairs(PairRouter& router);
+  Task<> wait_for_former_pairs(PairRouter& router);
   Task<Status> track_outer_locks();
   // Returns none if the client closes first.
   Task<std::vector<std::string>> read_arguments(ProcessIdentity process);

@@ -135,11 +135,10 @@ Task<Result<std::vector<DiskList>>> PairRouter::list_disks() {
   }
   std::vector<DiskList> lists;
   for (const Result<DiskList>& result : results) {
-    if (result) {
-      lists.push_back(*result);
-    } else if (result.error().code != ErrorCode::not_found) {  // A retired pair has no list.
+    if (!result) {
       co_return forward_error(result);
     }
+    lists.push_back(*result);
   }
   co_return lists;
 }

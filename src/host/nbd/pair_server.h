@@ -101,8 +101,6 @@ class PairServer {
   // Null unless is_serving().
   DiskManager* get_disks() const { return disks_; }
   const std::optional<Error>& get_refusal() const { return refusal_; }
-  // No other refusal has this code.
-  bool is_retired() const { return refusal_ && refusal_->code == ErrorCode::not_found; }
   ClientRegistry& get_registry() const { return *registry_; }
   RegistryCommitter& get_committer() { return committer_; }
   PendingReconnects& get_pending_reconnects() const { return *pending_reconnects_; }

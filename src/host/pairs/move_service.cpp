@@ -193,7 +193,7 @@ Task<Status> MoveService::lock_entry(SideHandle& side, uint64_t disk_id, std::st
 // The copy may be unfinished, so no client may find it by its name. It may also be the only one.
 Task<Status> MoveService::keep_unverified_copy(SideHandle& destination) {
   const CatalogEntry copy = destination.get_side()->get_entry();
-  const PairIndex pair = destination.get_pair()->get_index();
+  const PairIndex pair = copy.move->destination;
   const std::string new_name = make_labelled_name(copy.name, "unverified", pair, copy.id);
   const Cancellation with_claim = add_name_claim(pairs_, {new_name, pair}, no_cancellation);
   const Status status =
@@ -221,15 +221,8 @@ Task<Status> MoveService::run_settlement(Sides& sides, std::string name, PairInd
   }
   const MoveRecord record = *found->move;
   const bool is_source = record.state == MoveState::moved;
-  const PairIndex other_pair = is_source ? record.destination : record.source;
-  // The other side was empty, but whether a rollback has caused that can no longer be read.
-  if (pairs_.get_pair(other_pair).is_retired()) {
-    const Status status = co_await lock_entry(**first, found->id, name, record.id);
-    co_return status && (*first)->get_side()->get_entry().id != 0
-        ? co_await keep_unverified_copy(**first)
-        : status;
-  }
-  const Result<SideHandle*> second = co_await add_side(sides, other_pair, {});
+  const Result<SideHandle*> second =
+      co_await add_side(sides, is_source ? record.destination : record.source, {});
   if (!second) {
     co_return forward_error(second);
   }

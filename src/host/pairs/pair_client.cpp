@@ -36,17 +36,7 @@ void PairClient::finish_crash_drain(std::optional<HostEpoch> drained_epoch) {
   }
 }
 
-void PairClient::mark_as_retired() {
-  if (!is_retired()) {
-    is_held_ = false;
-    server_.set_refusal(Error{ErrorCode::not_found, describe_retirement(get_index())});
-  }
-}
-
 void PairClient::join_pair() {
-  if (is_retired()) {
-    return;
-  }
   last_use_time_ = context_.loop.get_time();
   if (!member_ && !is_stopping_) {
     HostMemberOptions options = delegate_.get_member_options();
@@ -180,7 +170,7 @@ void PairClient::on_any_view(const ViewPointer& view) {
 }
 
 void PairClient::on_hold_state(bool is_held) {
-  if (is_retired() || std::exchange(is_held_, is_held) == is_held) {
+  if (std::exchange(is_held_, is_held) == is_held) {
     return;
   }
   std::optional<Error> refusal;

@@ -30,11 +30,8 @@ class PairClient final : private HostMemberObserver {
   // has drained the crash log of its previous process.
   PairClient(const NodeContext& context, nbd::PairServer& server, Delegate& delegate);
 
-  // Does nothing if the host is a member already, or is stopping, or if the pair is retired.
+  // Does nothing if the host is a member already, or is stopping.
   void join_pair();
-  // Every later request for the pair fails with ErrorCode::not_found.
-  void mark_as_retired();
-  bool is_retired() const { return server_.is_retired(); }
   // Leaves if nothing has used the pair for `idle_timeout`. Call it periodically.
   void leave_if_idle(Duration idle_timeout);
   // For the clean stop of the host. Leaves once nothing uses the pair. If `may_skip_leave` is set,

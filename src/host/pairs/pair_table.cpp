@@ -105,17 +105,11 @@ std::optional<TimePoint> PairTable::add_reported_pairs() {
       const ReportedPairs known = member->get_reported_pairs();
       reported.pair_count = std::max(reported.pair_count, known.pair_count);
       reported.confirmation_time = std::max(reported.confirmation_time, known.confirmation_time);
-      std::ranges::copy(known.retired_pairs, std::back_inserter(reported.retired_pairs));
     }
   }
   if (const Status status = add_pairs(reported.pair_count); !status) {
     context_.runtime.exit_with_error(status.error());
     return std::nullopt;
-  }
-  for (const PairIndex index : reported.retired_pairs) {
-    if (to_integer(index) < pairs_.size()) {
-      get_pair(index).mark_as_retired();
-    }
   }
   return reported.confirmation_time;
 }
@@ -129,11 +123,7 @@ void PairTable::request_pair_count() {
 
 PairClient& PairTable::get_home_pair() const {
   const std::string& name = context_.node.name;
-  size_t index = compute_crc32c(Bytes(name.begin(), name.end())) % pairs_.size();
-  while (index > 0 && pairs_[index]->is_retired()) {
-    --index;
-  }
-  return *pairs_[index];
+  return *pairs_[compute_crc32c(Bytes(name.begin(), name.end())) % pairs_.size()];
 }
 
 void PairTable::run_maintenance() {

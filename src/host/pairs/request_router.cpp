@@ -25,14 +25,10 @@ Task<Result<nbd::PairReference>> RequestRouter::acquire_pair(PairIndex index, bo
   const PairClient& pair = pairs_.get_pair(index);
   nbd::PairReference reference = pair.get_server().acquire_reference();
   const auto is_usable = [&] {
-    return pair.is_retired() ||
-           (!pairs_.is_stopping() && pair.get_disks() != nullptr &&
-            (!needs_primary || pairs_.list_pairs().size() == 1 || pair.is_reachable()));
+    return !pairs_.is_stopping() && pair.get_disks() != nullptr &&
+           (!needs_primary || pairs_.list_pairs().size() == 1 || pair.is_reachable());
   };
   const Status status = co_await run_with_timeout(wait_until(is_usable, poll_interval), index);
-  if (pair.is_retired()) {
-    co_return make_error(ErrorCode::invalid_argument, "{}", describe_retirement(index));
-  }
   co_return status.map([&] { return std::move(reference); });
 }
 
@@ -144,9 +140,7 @@ Task<Status> RequestRouter::check_names(PairIndex index, const std::vector<std::
                                         bool may_wait) {
   const Result<nbd::PairReference> pair = co_await acquire_pair(index);
   if (!pair) {
-    const bool is_retired =
-        to_integer(index) < pairs_.list_pairs().size() && pairs_.get_pair(index).is_retired();
-    co_return is_retired ? Status() : forward_error(pair);
+    co_return forward_error(pair);
   }
   co_return co_await run_with_timeout((*pair)->check_names_are_free(names, may_wait), index);
 }

@@ -74,63 +74,13 @@ Status rebuild_filter(View& view, PairIndex pair, const NameFilterRebuild& rebui
   return {};
 }
 
-bool is_closed_and_empty(const View& view) {
-  return view.is_closed && view.is_name_filter_complete() && view.name_filter.count_names() == 0;
-}
-
-Status start_retirement(View& view, PairIndex pair) {
-  if (pair == PairIndex{}) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        "pair 0 cannot be retired: its targets record the holds and the list of pairs");
-  }
-  if (!is_closed_and_empty(view)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "pair {0} is not closed and empty; run `fencevol pair remove {0}` first",
-                      pair);
-  }
-  if (!std::exchange(view.is_retiring, true)) {
-    view.raise_settings_revision();
-  }
-  return {};
-}
-
 }  // namespace
-
-// I22: the cold start of a retired view compares no log. The log must therefore first expose every
-// earlier view, from which the pair could be reopened.
-bool finish_retirement(PolicyRound& round) {
-  if (!round.view.is_retiring || round.view.is_retired || !is_closed_and_empty(round.view) ||
-      round.view.logged_settings_revision != round.view.settings_revision) {
-    return false;
-  }
-  View& view = round.draft.edit_view();
-  view.is_retired = true;
-  // No lease protects any data here, so the epochs end without a fence.
-  for (HostEntry& host : view.hosts) {
-    if (host.has_epoch()) {
-      host.state = HostState::stopped;
-      host.epoch = get_next(host.epoch);
-    }
-  }
-  for (TargetEntry& target : view.targets) {
-    target.replacement_state = ReplacementState::none;
-  }
-  round.draft.add_event("configuration", "pairs", "retired this pair");
-  return true;
-}
 
 Result<Decision> decide_filter_change(const View& view, PairIndex pair,
                                       const NameFilterRequest& request) {
   if (request.cluster_id != view.cluster_id) {
     return make_error(ErrorCode::invalid_argument, "the request has cluster_id {:x}; expected {:x}",
                       to_integer(request.cluster_id), to_integer(view.cluster_id));
-  }
-  const auto* requested_closure = std::get_if<PairClosure>(&request.change);
-  const bool is_reopening = requested_closure != nullptr && !requested_closure->is_closed;
-  if ((view.is_retiring && is_reopening) ||
-      (view.is_retired && !std::holds_alternative<PairRetirement>(request.change))) {
-    return make_error(ErrorCode::invalid_argument, "{}", describe_retirement(pair));
   }
   ViewDraft draft(view);
   View& next = draft.edit_view();
@@ -142,7 +92,6 @@ Result<Decision> decide_filter_change(const View& view, PairIndex pair,
             next.is_closed = closure.is_closed;
             reset_filter(next.name_filter);
           },
-          [&](const PairRetirement&) { status = start_retirement(next, pair); },
           [&](const NameFilterReset&) { reset_filter(next.name_filter); },
           [&](const NameFilterRebuild& rebuild) { status = rebuild_filter(next, pair, rebuild); }},
       request.change);

@@ -192,11 +192,6 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
     raise_epoch_floor(round);
     return round.draft.take_decision();
   }
-  // I22: see finish_retirement().
-  if (view.is_retired && evidence.is_cold_start(view)) {
-    confirm_view(evidence, round.draft);
-    return round.draft.take_decision();
-  }
   if (find_view_wait_reason(view, evidence)) {
     return std::nullopt;
   }
@@ -209,7 +204,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
     }
     return round.draft.take_decision();
   }
-  if (renumber_cold_start(round) || apply_override_rules(round) || finish_retirement(round)) {
+  if (renumber_cold_start(round) || apply_override_rules(round)) {
     return round.draft.take_decision();
   }
   if (settings.lease_timeout > view.max_lease_timeout) {
@@ -219,10 +214,8 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   apply_store_rules(round);
   apply_move_rules(round);
   apply_slow_target_rules(round);
-  if (!view.is_retired) {
-    apply_spare_rules(round);
-    apply_host_rules(round);
-  }
+  apply_spare_rules(round);
+  apply_host_rules(round);
   confirm_exclusions(round);
   confirm_logged_settings(round);
   for (uint32_t index = 0; index < view.shards.size(); ++index) {

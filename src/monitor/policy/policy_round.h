@@ -46,8 +46,6 @@ struct PolicyRound {
 
 // Returns whether every shard serves and commits.
 bool update_outage_timers(PolicyRound& round);
-// Returns whether it has set View::is_retired.
-bool finish_retirement(PolicyRound& round);
 void apply_host_rules(PolicyRound& round);
 void apply_store_rules(PolicyRound& round);
 void apply_slow_target_rules(PolicyRound& round);

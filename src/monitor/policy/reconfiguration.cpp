@@ -322,11 +322,6 @@ Result<Decision> decide_reconfiguration(const View& view, const Evidence& eviden
                       to_integer(desired.cluster_id), to_integer(view.cluster_id));
   }
   Reconfiguration change(view, desired, accepts_data_loss);
-  if (view.is_retired) {
-    return check_same_nodes("monitors", view.monitors, desired.monitors)
-        .and_then([&] { return change.move_monitors(is_monitor_running); })
-        .map([&] { return change.take_decision(); });
-  }
   return check_same_nodes("monitors", view.monitors, desired.monitors)
       .and_then([&] { return check_same_nodes("targets", view.targets, desired.targets); })
       .and_then([&] { return change.add_pairs(); })
@@ -377,11 +372,11 @@ Decision decide_client_revocation(const View& view, HostId host) {
 
 std::vector<std::string> list_config_differences(const View& view, const DesiredConfig& desired) {
   std::vector<std::string> differences;
-  if (desired.volume_size != view.volume_size && !view.is_retired) {
+  if (desired.volume_size != view.volume_size) {
     differences.push_back(fmt::format("volume_size is {}, not {}", format_size(view.volume_size),
                                       format_size(desired.volume_size)));
   }
-  if (desired.min_copies != view.min_copies && !view.is_retired) {
+  if (desired.min_copies != view.min_copies) {
     differences.push_back(
         fmt::format("min_copies is {}, not {}", view.min_copies, desired.min_copies));
   }

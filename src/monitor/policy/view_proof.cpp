@@ -177,9 +177,9 @@ std::optional<std::string> find_lost_view(const View& view, const Evidence& evid
 
 // A view that has never served is that of monitors which were formatted again.
 bool is_cold_start_needed(const View& view, const Evidence& evidence) {
-  return !view.is_retired && (view.has_served() ? find_witness_of_lost_move(view, evidence)
-                                                : find_lost_view(view, evidence))
-                                 .has_value();
+  return (view.has_served() ? find_witness_of_lost_move(view, evidence)
+                            : find_lost_view(view, evidence))
+      .has_value();
 }
 
 std::string describe_foreign_store(std::string_view target_name) {
