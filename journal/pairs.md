@@ -71,3 +71,6 @@ Two things in the pair outlive its disks. A move's other side may be unsettled; 
 lost writes there. Treating them as lost would have made every running VM stale at each restart of its host. Instead, only the open that would need the summary is refused.
 
 Pair 0 cannot be retired, because its log records the holds and the list of pairs.
+
+**The command was reverted**; 74f3860b and bebfe8c1 have it. A retired view compares no log, so it hid the disks of a pair that older monitor disks and `force` or `pair reset`
+had reopened (K820). That is a wrong answer, and the command saved only two idle targets. A later design could record the retirement in the log of pair 0, which every cold start reads.

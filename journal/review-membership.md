@@ -16,7 +16,7 @@ The cold start of a retired view compares no log, because "every later view is r
 | Compare the logs of targets that happen to run | It depends on the order of the starts |
 | **Two views: the first forbids `pair reopen` and is logged, and only the second needs no targets** | Chosen. The log exposes the disks of step 1. `pair retire` now needs a serving metadata shard |
 
-K820 remains: `force` or `pair reset` in step 1 overrides that log. A retirement in the log's `OperatorSettings` would cover `force`, but no erased store.
+K820 remained, so [the command was reverted](pairs.md#retiring-a-pair): `force` or `pair reset` in step 1 overrides that log. A retirement in the log's `OperatorSettings` would cover `force`, but no erased store.
 
 ## Histories without a finding
 

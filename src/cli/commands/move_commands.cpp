@@ -67,9 +67,10 @@ Status check_pair_exists(const PairSet& pairs, PairIndex pair) {
   return {};
 }
 
-Task<Status> set_pair_closed(AdminContext pair, bool is_closed) {
+Task<Status> set_pair_closed(AdminContext pair, bool is_closed,
+                             Duration timeout = request_timeout) {
   const NameFilterRequest request{pair.cluster.cluster_id, PairClosure{is_closed}};
-  for (const TimePoint deadline = pair.loop.get_time() + request_timeout;
+  for (const TimePoint deadline = pair.loop.get_time() + timeout;
        pair.loop.get_time() < deadline;) {
     for (const NodeConfig& monitor : pair.cluster.monitors) {
       const Endpoint endpoint{monitor.address, name_change_channel};
@@ -238,12 +239,12 @@ Task<Status> empty_pair(AdminContext context, PairIndex pair, std::optional<Pair
       : status;
 }
 
-Task<Status> reopen_pair(AdminContext context, PairIndex pair) {
+Task<Status> reopen_pair(AdminContext context, PairIndex pair, Duration timeout) {
   const PairSet pairs = co_await discover_pairs(context);
   if (Status status = check_pair_exists(pairs, pair); !status) {
     co_return status;
   }
-  co_return co_await set_pair_closed(pairs.get_context(pair), false);
+  co_return co_await set_pair_closed(pairs.get_context(pair), false, timeout);
 }
 
 }  // namespace fencevol

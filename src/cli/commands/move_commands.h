@@ -14,6 +14,6 @@ Task<Status> move_disk(AdminContext context, std::string name, PairIndex destina
 Task<Status> empty_pair(AdminContext context, PairIndex pair, std::optional<PairIndex> destination,
                         Duration timeout);
 // Lets a closed pair accept new disks again.
-Task<Status> reopen_pair(AdminContext context, PairIndex pair);
+Task<Status> reopen_pair(AdminContext context, PairIndex pair, Duration timeout);
 
 }  // namespace fencevol

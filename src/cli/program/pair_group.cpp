@@ -24,7 +24,10 @@ class PairGroup final : public CommandGroup {
     line.add_timeout_option(remove, 7 * 24h);
     CLI::App& reopen = line.add_admin_command(
         pair, "reopen", "Let a pair accept new disks again after `pair remove`",
-        [this](AdminContext context) { return reopen_pair(context, PairIndex{index_}); });
+        [this](AdminContext context) {
+          return reopen_pair(context, PairIndex{index_}, line_.get_timeout());
+        });
+    line.add_timeout_option(reopen, 30s);
     CLI::App& reset = line.add_admin_command(
         pair, "reset", "Give up the disks of a pair that has lost both stores, and start it empty",
         [this](AdminContext context) { return reset_pair(context, PairIndex{index_}); });
