@@ -58,7 +58,7 @@ def list_addresses(options: argparse.Namespace, machine: str) -> list[str]:
 
 
 def start_program(options: argparse.Namespace, stack: ExitStack, *arguments: Any) -> Any:
-    command = [Path(options.bin, "fencevol-network-bench"), *map(str, arguments)]
+    command = [str(Path(options.bin, "fencevol-network-bench")), *map(str, arguments)]
     process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     stack.enter_context(process)
     stack.callback(process.kill)
