@@ -3,7 +3,7 @@
 This check is model-labelled. Its authors wrote none of the system, and wrote the checker from the
 requirements and the manual before reading the protocol code. `docs/reference/guarantees.md` lists the promises,
 and `tests/guarantees.md` describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs,
-and later checks repeated and extended them. [The last one](#the-check-of-release-030) has the current counts.
+and later checks repeated and extended them. [The last one](#the-final-check-of-release-030) has the current counts.
 
 ## Choices
 
@@ -575,3 +575,75 @@ Not checked: `--from plain` and aliases; proxies other than `socat`; added pairs
 the rates of disk limits and of the fair scheduler; the bounds on memory, on a resync's volume and on the stall of unrelated I/O; the order of lock grants; the OpenStack drivers.
 `pair remove` rarely completed, probably because most VMs have snapshots. The real disk is a virtual one, and its power losses are emulated as in memory.
 The upgrades from earlier releases have [their own test](../docs/internals/testing.md).
+
+## The final check of release 0.3.0
+
+This check is model-labelled, and its author wrote none of the product. It repeats the previous section's recorders, and adds a third for `force`, `pair reset` and exports.
+Four to seven clusters at a time ran on 6 cores of a machine with a load average of 60 to 140. Each run had 40 s of faults. **No run lost a saved write or gave a wrong answer**,
+beyond what the manual permits after `force` and `pair reset`. 57748c43 has the product code of the code freeze. Faults include drains and changes of monitors.
+
+| | Earlier commits, from 74f3860b | 57748c43 |
+|---|--:|--:|
+| Runs | 326 | 95 |
+| Requests | 20,264,191 | 4,935,391 |
+| Faults | 13,991 | 4,185 |
+| Resumptions | 3,242 | 891 |
+| Migrations and restores | 727 | 259 |
+| Moves | 6,741 | 1,653 |
+| Snapshots of VMs | 1,936 | 497 |
+| Rollbacks to snapshots, and clones | 253 | 70 |
+| Targets replaced by spares | 15 | 10 |
+| Empty and old drives of targets and monitors | 420 | 132 |
+| Requests that failed with `ENOSPC` | 405,408 | 83,898 |
+| Additions of monitors | 169 | 48 |
+| Removals of monitors | 98 | 28 |
+| Monitors replaced at another address | 94 | 44 |
+| Added pairs | 48 | 8 |
+| Episodes with `force` of one of several pairs, beside moves | 202 | 48 |
+| Resets of a pair, beside moves | 81 | 13 |
+| Disks that then returned as `restored` | 83 | 21 |
+| Copies that were kept as `unverified` | 114 | 34 |
+| Episodes with `force` of monitors | 42 | 9 |
+| Restarts of a target behind a link of 8 to 80 Mbit/s | 182 | 63 |
+| Completed exports of disks with a writer | 997 | 164 |
+| Seconds at 85% or more of a rate limit | 632 | 142 |
+| Runs with mostly partial writes and a 4 MiB cache | 34 | 7 |
+| Runs with frequent trims of shared disks and paused hosts | 11 | 2 |
+| Runs with frequent reuse of extents | 31 | 7 |
+| Runs with the stores on a real disk | 9 | 3 |
+| Rolling upgrades and key rotations | 4 | 7 |
+
+| Promise that is new in this check | The checker rejects |
+|---|---|
+| `force` or a reset of one pair costs the disks of other pairs nothing | A lost saved write, a missing disk, or a stale attachment |
+| A forced pair keeps what was saved in sync, also under the name `restored` | An older value, or a missing disk that had arrived before that time |
+| Only the name `unverified` may hold an unfinished copy | Any such content under another name, and foreign data under every name |
+| A completed export is of one instant | An image that equals no state between its start and its end. Within seconds of a stale attachment, each cell is checked alone |
+| A disk's limits hold on every host, and after a move | A second with more than the limit, the burst of 100 ms, one or two requests, and 2% |
+
+### Can it fail?
+
+Of 285 altered records it rejected 218, and some of each of 20 kinds. Not every alteration is a violation. With the recorded limits lowered by 20%, it rejected 21 seconds
+of a run that had 32 near a limit. Five builds each lacked one rule:
+
+| Removed | Result |
+|---|---|
+| The name `unverified` for an unfinished copy (K790) | A copy of mostly zeros in at least 1 of 8 runs. Only the last runs aimed their faults at a running move |
+| The renaming of a disk that `force` has restored | Wrong reads in 3 of 8 runs |
+| The test for mapped blocks, before a grant reports an empty extent | Foreign or outdated data in 3 of 3 runs |
+| An export's test for changes | Images of no instant in the first run |
+| Only the test for changes that spares an export's second read | **Nothing in 11 runs.** The write revision reports the same writes, so that rule of the product has not been checked |
+
+### Findings that were not losses
+
+| Reported | Runs | Cause |
+|---|--:|---|
+| Outdated reads after `force` of one pair and a reset of another | 2 | The disk had moved from the forced pair to the reset one. It returned under its own name, with everything that was saved in sync. The checker had considered only its last pair; both records pass with the correction |
+| Data after a shrink | 1 | The rollback undid it, as in the previous check. The analysis now dates a shrink by its start, and the record passes |
+| `scrub` left blocks unrepaired | 2 | Another fault had excluded the damaged target. The final `scrub` passed |
+| A store used its second superblock | 1 | A stop had interrupted its format |
+| Writes took 4.4 s after the last fault | 1 | They ended 0.2 s after a resync that had begun on a link of 40 Mbit/s. The limit on writers during a resync is the probable cause, but it is not proven |
+
+Not checked: any time bound, since the machine was overloaded; that a trim fences no paused reader, because every client here also writes; a lower bound on a limited disk's rate, and the
+fair scheduler; `force` or a reset of several pairs with snapshots, shared disks or `min_copies = 2`; imports under faults; `--from plain` and aliases; the bounds on memory and on a resync's volume; the order of lock grants; the
+OpenStack drivers; separate machines. Power losses are emulated. The third recorder has one request at a time on each disk. The earlier commits' runs also retired pairs, a command that was reverted before the freeze.
