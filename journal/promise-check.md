@@ -584,34 +584,34 @@ beyond what the manual permits after `force` and `pair reset`. 57748c43 has the 
 
 | | Earlier commits, from 74f3860b | 57748c43 |
 |---|--:|--:|
-| Runs | 326 | 95 |
-| Requests | 20,264,191 | 4,935,391 |
-| Faults | 13,991 | 4,185 |
-| Resumptions | 3,242 | 891 |
-| Migrations and restores | 727 | 259 |
-| Moves | 6,741 | 1,653 |
-| Snapshots of VMs | 1,936 | 497 |
-| Rollbacks to snapshots, and clones | 253 | 70 |
-| Targets replaced by spares | 15 | 10 |
-| Empty and old drives of targets and monitors | 420 | 132 |
-| Requests that failed with `ENOSPC` | 405,408 | 83,898 |
-| Additions of monitors | 169 | 48 |
-| Removals of monitors | 98 | 28 |
-| Monitors replaced at another address | 94 | 44 |
-| Added pairs | 48 | 8 |
-| Episodes with `force` of one of several pairs, beside moves | 202 | 48 |
-| Resets of a pair, beside moves | 81 | 13 |
-| Disks that then returned as `restored` | 83 | 21 |
-| Copies that were kept as `unverified` | 114 | 34 |
-| Episodes with `force` of monitors | 42 | 9 |
-| Restarts of a target behind a link of 8 to 80 Mbit/s | 182 | 63 |
-| Completed exports of disks with a writer | 997 | 164 |
-| Seconds at 85% or more of a rate limit | 632 | 142 |
-| Runs with mostly partial writes and a 4 MiB cache | 34 | 7 |
-| Runs with frequent trims of shared disks and paused hosts | 11 | 2 |
-| Runs with frequent reuse of extents | 31 | 7 |
-| Runs with the stores on a real disk | 9 | 3 |
-| Rolling upgrades and key rotations | 4 | 7 |
+| Runs | 326 | 160 |
+| Requests | 20,264,191 | 8,309,520 |
+| Faults | 13,991 | 6,954 |
+| Resumptions | 3,242 | 1,270 |
+| Migrations and restores | 727 | 362 |
+| Moves | 6,741 | 2,471 |
+| Snapshots of VMs | 1,936 | 752 |
+| Rollbacks to snapshots, and clones | 253 | 120 |
+| Targets replaced by spares | 15 | 16 |
+| Empty and old drives of targets and monitors | 420 | 230 |
+| Requests that failed with `ENOSPC` | 405,408 | 143,730 |
+| Additions of monitors | 169 | 87 |
+| Removals of monitors | 98 | 44 |
+| Monitors replaced at another address | 94 | 62 |
+| Added pairs | 48 | 11 |
+| Episodes with `force` of one of several pairs, beside moves | 202 | 78 |
+| Resets of a pair, beside moves | 81 | 23 |
+| Disks that then returned as `restored` | 83 | 33 |
+| Copies that were kept as `unverified` | 114 | 47 |
+| Episodes with `force` of monitors | 42 | 17 |
+| Restarts of a target behind a link of 8 to 80 Mbit/s | 182 | 94 |
+| Completed exports of disks with a writer | 997 | 208 |
+| Seconds at 85% or more of a rate limit | 632 | 186 |
+| Runs with mostly partial writes and a 4 MiB cache | 34 | 10 |
+| Runs with frequent trims of shared disks and paused hosts | 11 | 3 |
+| Runs with frequent reuse of extents | 31 | 9 |
+| Runs with the stores on a real disk | 9 | 6 |
+| Rolling upgrades and key rotations | 4 | 10 |
 
 | Promise that is new in this check | The checker rejects |
 |---|---|
@@ -643,6 +643,9 @@ of a run that had 32 near a limit. Five builds each lacked one rule:
 | `scrub` left blocks unrepaired | 2 | Another fault had excluded the damaged target. The final `scrub` passed |
 | A store used its second superblock | 1 | A stop had interrupted its format |
 | Writes took 4.4 s after the last fault | 1 | They ended 0.2 s after a resync that had begun on a link of 40 Mbit/s. The limit on writers during a resync is the probable cause, but it is not proven |
+
+**Open, on 57748c43:** in one run, two writes to a contended block of a shared disk took 10.7 and 15.4 s without a fault. A resync of their pair ran for more than 25 s, and the longer write ended 0.4 s
+after it. Their client had 200 requests in flight, and its other requests kept completing at several hundred a second. The cause is unknown; the overload or the limit on writers during a resync may explain it.
 
 Not checked: any time bound, since the machine was overloaded; that a trim fences no paused reader, because every client here also writes; a lower bound on a limited disk's rate, and the
 fair scheduler; `force` or a reset of several pairs with snapshots, shared disks or `min_copies = 2`; imports under faults; `--from plain` and aliases; the bounds on memory and on a resync's volume; the order of lock grants; the
