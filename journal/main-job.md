@@ -154,9 +154,9 @@ The first two runs prove nothing, because of their steal time. In the other two 
 time fell, so only adjacent runs compare. The targets of 1.5 ms and of 1.3 times the floor's cores are missed; the floor was not run in this series. The migration pause is
 1.6 to 2.5 times as long. [Inline I/O](target-data-path.md#variants) is part of the gain, and applies only to tmpfs.
 
-## Release 0.3.0
+## With three data threads
 
-328edd5 against 433ab5be, by the method of the previous section, with the generator of 433ab5be. These runs replace that section's in the manual.
+328edd5 against 433ab5be, by the method of the previous section, with the generator of 433ab5be.
 
 | Commit | ops/s | Saved write p50 | p99 | p99.9 | p99 without the busiest 1% of disks | Cores of hosts + targets | Generator lag p99 | Steal, cores | Shared block; cold read; migration, p99 |
 |---|---|---|---|---|---|---|---|---|---|
@@ -173,6 +173,36 @@ d2ddd903 ran in another series, so these runs show no gain or loss against it. T
 One run of 433ab5be with `--backup 100 --warmup 20 --duration 15` reached its timeout of 105 s and printed no figures. Without the backup it would take about 65 s.
 `run-fleet` was waiting for a thread, presumably that of the backup, which creates 2,400 snapshots in sequence and cannot be interrupted during that or an export.
 It was slow, not hung: see [the full fleet](snapshot-streams.md#the-full-fleet).
+
+## Release 0.3.0
+
+328edd5 against the code of d212068c, which has four data threads on each target, by the same method. These runs replace the previous section's in the manual, and one run
+of 30 s of a4858ee4 (a p99 of 2.41 ms on 16.3 cores). The release's code differs from d212068c only by `pair reopen --timeout`. The rows are in the order of the runs, and none was left out.
+Plain runs measured 60 s, those with `--backup 100` 20 s, and that of 256 hosts and 10,000 disks 30 s.
+
+| Run | ops/s | Saved write p50 | p99 | p99.9 | p99 without the busiest 1% of disks | Cores of hosts + targets | Generator lag p99 | Steal, cores | Shared block; cold read; migration, p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| 328edd5 | 150,033 | 1.85 | 12.45 | 46.66 | 12.26 | 9.1 + 6.4 | 0.86 | 2.09 | 12.52; 6.95; 11.73 |
+| d212068c | 149,981 | 0.86 | 2.54 | 5.11 | 2.52 | 8.3 + 7.9 | 0.26 | 0.49 | 2.52; 1.57; 12.19 |
+| With a backup | 150,073 | 0.86 | 3.24 | 15.79 | 3.15 | 9.3 + 7.9 | 0.09 | 0.03 | 2.11; 2.74; 15.55 |
+| 328edd5 | 150,097 | 1.59 | 4.55 | 17.96 | 4.62 | 9.3 + 6.5 | 0.35 | 0.56 | 4.42; 4.03; 6.91 |
+| d212068c | 150,012 | 0.75 | 1.60 | 2.52 | 1.60 | 8.2 + 7.9 | 0.09 | 0.05 | 1.51; 0.93; 8.06 |
+| With a backup | 149,907 | 1.20 | 5.87 | 20.19 | 5.87 | 9.5 + 8.0 | 0.40 | 0.64 | 3.41; 5.11; 40.40 |
+| 328edd5 | 149,918 | 1.42 | 3.75 | 12.58 | 3.82 | 9.2 + 6.5 | 0.10 | 0.10 | 3.77; 3.42; 6.19 |
+| d212068c | 149,931 | 0.87 | 2.24 | 13.70 | 2.20 | 8.4 + 7.9 | 0.14 | 0.19 | 2.47; 1.41; 11.14 |
+| With a backup | 150,120 | 0.78 | 2.21 | 14.29 | 2.16 | 9.2 + 7.9 | 0.09 | 0.01 | 2.06; 1.91; 9.13 |
+| 256 hosts | 149,865 | 0.94 | 3.06 | 16.52 | 3.01 | 10.8 + 7.9 | 0.11 | 0.03 | 2.80; 2.28; 12.63 |
+| Floor, 10 s | 150,000 | 0.66 | 1.15 | 1.85 | | 5.5 + 2.6 | 0.09 | 0.03 | |
+| Floor | 150,000 | 0.68 | 1.36 | 2.70 | | 5.6 + 2.7 | 0.10 | 0.05 | |
+| Floor | 150,000 | 0.61 | 1.00 | 1.32 | | 5.3 + 2.6 | 0.08 | 0.01 | |
+
+No answer was wrong, and no node was fenced or excluded. No run included `check` or the read-back.
+
+- Four runs have over 0.3 cores of steal, and prove nothing. In the one valid pair the p99 is 40% lower than the release's, and the p99.9 is no better.
+- Hosts and targets use 3% more CPU time than the release, and twice the floor's. The targets' share rose from 6.0 to 7.9 cores with the fourth data thread.
+- The snapshots' creation took 14.6, 18.4 and 10.0 s of the warm-up of 40 s, so it ended before each measurement. The one valid pair has a ratio of 0.99. That is weak evidence: against
+  the best plain run, the two valid backup runs have 2.0 and 1.4, and the exports reached only 19, 13 and 20 of the permitted 100 MB/s.
+- The main job on the disk was not run, for lack of time. `fencevol-bench disk --rates 700 --duration 8` then sustained 428 MB/s over 32 GiB, while 75,000 ops/s need about 700.
 
 ## Earlier runs on the disk
 

@@ -86,7 +86,7 @@ The steps alone, with `--rate 15000 --working-set 512M --backup 0` on 8 cores at
 and 75. That machine's noise is as large as the difference, so this proves no gain.
 
 One more run on the idle machine had the first change but not the second, and unrelated changes of the data path: a p50 of 1.51 ms and a p99 of 11.2 ms, where that hour's runs without a backup had 2.0 to 2.4 ms.
-Its creation took 22.7 s, and so still reached into the measurement. The exports ran one at a time at 14 MB/s, far below their limit. A valid run needs the default warm-up of 39 s.
+Its creation took 22.7 s, and so still reached into the measurement. The exports ran one at a time at 14 MB/s, far below their limit. A valid run needs the default warm-up of 39 s. [The final runs](main-job.md#release-030) have it.
 
 Wrong guess: that the creation is slow because the first host tests 64 hosts' locks for each disk. A bisection (the reverted commit "Try to find a disk's open hosts by bisection") took 18.2 s against 17.9 s, in one run
 each on 8 busy cores. In those runs 88 and 57 commands failed because a disk had migrated.
