@@ -75,6 +75,9 @@ The move refused an owner whose host was `fenced`, but not one whose host had jo
 A plain client had a second way there. It opened its disk while its restarted host had yet to join the destination, whose summary then made that process stale.
 The move committed, and the client lost its connection. It is now refused before the commit.
 
+**A reconnect failed after a crash between the commit and the activation.** The token already named the destination, so no search waited for the settlement, and the
+open got `busy` if the source pair was still joining. The handshake now waits for a search, and repeats the open. `InterruptedCommits` found it when other changes shifted its seeds.
+
 **Zeros lost their space.** A block that was reserved with `NO_HOLE`, or written with zeros, became a hole, so its overwrite could fail in a full pair.
 For a chunk with a zero block, the mover now fetches the extent's mask from the primary, and reserves those blocks in the destination. Its cache alone does not suffice,
 because a read stores a reserved block there as a hole. Blocks that a clone inherits have no space of their own, and their zeros stay holes.

@@ -239,6 +239,13 @@ Task<Result<PairReference>> Handshake::route_export(std::string text) {
     }
     co_return pair;
   }
+  // A token names the destination from a move's commit on, so after a crash its disk can still be
+  // unsettled there. The search waits for the settlement.
+  if (option_->failure && option_->failure->second.code == ErrorCode::busy &&
+      !std::exchange(option_->has_awaited_settlement, true)) {
+    std::ignore = co_await router_.find_pair(name->disk_name, /*is_passive=*/true);
+    option_->failure.reset();
+  }
   const Result<AttachmentRoute> route = co_await attachments_.route_export(*name);
   co_return route.map([this](const AttachmentRoute& found) {
     option_->token = found.key.token;
