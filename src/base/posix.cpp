@@ -65,6 +65,11 @@ Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
   return file;
 }
 
+Result<FileDescriptor> create_fresh_file(const std::string& path) {
+  ::unlink(path.c_str());
+  return open_descriptor(path, O_WRONLY | O_CREAT | O_EXCL);
+}
+
 Result<std::string> read_text_file(const std::string& path) {
   const Result<FileDescriptor> file = open_descriptor(path, O_RDONLY);
   if (!file) {
@@ -88,7 +93,7 @@ Result<std::string> read_text_file(const std::string& path) {
 
 Status write_text_file(const std::string& path, std::string_view text, mode_t mode) {
   const std::string partial_path = path + ".partial";
-  const Result<FileDescriptor> file = open_descriptor(partial_path, O_WRONLY | O_CREAT | O_TRUNC);
+  const Result<FileDescriptor> file = create_fresh_file(partial_path);
   if (!file) {
     return forward_error(file);
   }
@@ -120,6 +125,18 @@ Status create_directories(const std::string& path) {
     return make_system_error("cannot create directory", path);
   }
   return sync_directory(parent);
+}
+
+Status check_directory_owner(const std::string& path) {
+  struct stat attributes {};
+  if (::lstat(path.c_str(), &attributes) != 0) {
+    return make_system_error("cannot inspect", path);
+  }
+  if (attributes.st_uid != ::geteuid() && attributes.st_uid != 0) {
+    return make_error(ErrorCode::invalid_argument, "{} belongs to user {}", path,
+                      attributes.st_uid);
+  }
+  return {};
 }
 
 Status check_free_space(const std::string& directory, uint64_t size) {

@@ -40,6 +40,10 @@ class FileDescriptor {
 // Adds O_CLOEXEC to `flags`. A new file gets mode 0600.
 Result<FileDescriptor> open_descriptor(const std::string& path, int flags);
 
+// Creates a file with mode 0600 for writing. It unlinks an existing `path` instead of opening it,
+// because another user may have put a symbolic link or a file of their own there.
+Result<FileDescriptor> create_fresh_file(const std::string& path);
+
 // Fails if the file is larger than 16 MiB.
 Result<std::string> read_text_file(const std::string& path);
 
@@ -48,6 +52,9 @@ Status write_text_file(const std::string& path, std::string_view text, mode_t mo
 
 // Durably creates the directory and its ancestors, if they are missing, with mode 0750.
 Status create_directories(const std::string& path);
+
+// Fails unless `path` belongs to the effective user or to root. It follows no symbolic link.
+Status check_directory_owner(const std::string& path);
 
 // Fails unless the file system of `directory` has `size` bytes available. An allocation that is too
 // large takes all free space before it fails, which harms other programs.

@@ -42,16 +42,13 @@ struct NodeEnvironment {
 };
 
 // /dev/shm is writable by all users, and one who owned the directory could forge its markers.
-Status check_directory_owner(const std::string& path) {
-  struct stat attributes {};
-  if (::lstat(path.c_str(), &attributes) != 0) {
-    return make_system_error("cannot inspect", path);
-  }
-  if (attributes.st_uid != ::geteuid() && attributes.st_uid != 0) {
-    return make_error(ErrorCode::invalid_argument, "runtime_directory: {} belongs to user {}", path,
-                      attributes.st_uid);
-  }
-  return {};
+Status create_runtime_directory(const std::string& path) {
+  const auto create_owned = [](const std::string& directory) {
+    return create_directories(directory).and_then([&] { return check_directory_owner(directory); });
+  };
+  return add_error_context(
+      "runtime_directory",
+      create_owned(get_parent_directory(path)).and_then([&] { return create_owned(path); }));
 }
 
 RuntimeOptions make_runtime_options(const ClusterConfig& cluster, const NodeConfig& node) {
@@ -75,14 +72,11 @@ Result<NodeEnvironment> create_environment(const ClusterConfig& cluster, const N
       })
       .and_then([&](FileDescriptor lock) {
         environment.data_lock = std::move(lock);
-        return lock_directory(node.runtime_directory);
+        return create_runtime_directory(node.runtime_directory);
       })
+      .and_then([&] { return lock_directory(node.runtime_directory); })
       .and_then([&](FileDescriptor lock) {
         environment.runtime_lock = std::move(lock);
-        return check_directory_owner(get_parent_directory(node.runtime_directory));
-      })
-      .and_then([&] { return check_directory_owner(node.runtime_directory); })
-      .and_then([&] {
         return node.nbd_socket.empty() ? Status()
                                        : create_directories(get_parent_directory(node.nbd_socket));
       })

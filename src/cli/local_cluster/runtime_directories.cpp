@@ -73,10 +73,12 @@ void remove_root_unless_in_use(const filesystem::path& root) {
 
 Status register_runtime_directories(const ClusterConfig& cluster, const std::string& config_path) {
   const std::string root = get_runtime_root(cluster.cluster_id);
-  return create_directories(root).and_then([&] {
-    return write_text_file(root + "/" + owner_file_name,
-                           filesystem::weakly_canonical(config_path).string());
-  });
+  return create_directories(root)
+      .and_then([&] { return check_directory_owner(root); })
+      .and_then([&] {
+        return write_text_file(root + "/" + owner_file_name,
+                               filesystem::weakly_canonical(config_path).string());
+      });
 }
 
 void remove_runtime_directories(const ClusterConfig& cluster) {

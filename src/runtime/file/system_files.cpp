@@ -150,17 +150,16 @@ Status create_zeroed_file(const std::string& path, uint64_t size) {
   const std::string directory = get_parent_directory(path);
   const std::string partial_path = path + ".partial";
   ::unlink(partial_path.c_str());
-  Status status =
-      check_location_is_attached(path, "/")
-          .and_then([&] { return create_directories(directory); })
-          .and_then([&] { return check_free_space(directory, size); })
-          .and_then([&] { return open_for_direct_io(partial_path, O_WRONLY | O_CREAT | O_TRUNC); })
-          .and_then([&](const FileDescriptor& file) {
-            return disable_copy_on_write(file, path).and_then([&] {
-              return allocate_file(file, path, size);
-            });
-          })
-          .and_then([&] { return rename_exclusively(partial_path, path); });
+  Status status = check_location_is_attached(path, "/")
+                      .and_then([&] { return create_directories(directory); })
+                      .and_then([&] { return check_free_space(directory, size); })
+                      .and_then([&] { return create_fresh_file(partial_path); })
+                      .and_then([&](const FileDescriptor& file) {
+                        return disable_copy_on_write(file, path).and_then([&] {
+                          return allocate_file(file, path, size);
+                        });
+                      })
+                      .and_then([&] { return rename_exclusively(partial_path, path); });
   ::unlink(partial_path.c_str());
   return status ? sync_directory(directory) : status;
 }
