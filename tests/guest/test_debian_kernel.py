@@ -1,5 +1,8 @@
 """fencevol itself on Debian 12's kernel, which is the oldest that it supports."""
 
+import pytest
+
+from guest import KERNEL_ARGUMENTS
 from harness import FENCEVOL, FENCEVOL_BENCH, MIB
 from image import TEST_PROGRAM_DIRECTORY, build_initramfs, create_sparse_file, run_system_program
 
@@ -25,6 +28,21 @@ def test_runtime_tests_pass(guests, directory):
     # Each test prints a line, so GUEST_TIMEOUT applies to one test and not to their sum.
     status, output = guest.try_command(f"cd /var/tmp && {environment} runtime_test")
     assert status == 0, output
+
+
+@pytest.mark.parametrize("kernel_argument", ["clearcpuid=avx", "noxsave"])
+def test_cluster_runs_if_the_kernel_disables_avx(guests, directory, kernel_argument):
+    """K961: CPUID still reports AVX2."""
+    options = ["-m", "1024", "-cpu", "max", "-append", f"{KERNEL_ARGUMENTS} {kernel_argument}"]
+    guest = guests.boot_guest(build_initramfs(directory / "initramfs", [FENCEVOL]), options)
+    assert "avx" not in guest.run_command("grep ^flags /proc/cpuinfo").split()
+    settings = ["host.cache_size=16M", "heartbeat_interval=1s"]
+    settings += ["lease_timeout=20s", "target_timeout=20s"]
+    guest.run_command(
+        "fencevol cluster up --dir /tmp/cluster --monitors 1 --hosts 1 --store-size 32M --set "
+        + " --set ".join(settings)
+    )
+    guest.run_command("fencevol --config /tmp/cluster/cluster.toml disk create vm --size 1M")
 
 
 def test_cluster_serves_from_a_raw_block_device(guests, directory):

@@ -209,10 +209,17 @@ int initialize_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /
   static const auto provider_functions = std::to_array<OSSL_DISPATCH>(
       {make_dispatch(OSSL_FUNC_PROVIDER_QUERY_OPERATION, query_operation), {}});
   *functions = provider_functions.data();
-  if ((imb_get_feature_flags() & IMB_CPUFLAGS_AVX2) == IMB_CPUFLAGS_AVX2) {
+  // The library reads only CPUID. __builtin_cpu_supports() also tests that the kernel has enabled
+  // the registers, without which their instructions raise SIGILL.
+  if (__builtin_cpu_supports("avx2") &&
+      (imb_get_feature_flags() & IMB_CPUFLAGS_AVX2) == IMB_CPUFLAGS_AVX2) {
     manager = alloc_mb_mgr(0);
     FENCEVOL_CHECK(manager != nullptr);
-    init_mb_mgr_auto(manager, nullptr);
+    if (__builtin_cpu_supports("avx512f")) {
+      init_mb_mgr_auto(manager, nullptr);
+    } else {
+      init_mb_mgr_avx2(manager);
+    }
     FENCEVOL_CHECK(imb_get_errno(manager) == 0);
   }
   return 1;
