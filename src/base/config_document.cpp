@@ -80,7 +80,44 @@ Status add_entry(const std::string& key, const toml::node& node, ConfigDocument&
   return {};
 }
 
+// Returns the length of the string or comment at the start of `text`, or 1 if there is none.
+size_t get_token_length(std::string_view text) {
+  const char first = text.front();
+  if (first != '"' && first != '\'') {
+    return first == '#' ? text.find('\n') : 1;
+  }
+  const bool is_multiline = text.starts_with(std::string(3, first));
+  const std::string_view delimiter = text.substr(0, is_multiline ? 3 : 1);
+  size_t index = delimiter.size();
+  while (index < text.size() && !text.substr(index).starts_with(delimiter)) {
+    index += first == '"' && text[index] == '\\' ? 2 : 1;
+  }
+  // The content of a multiline string can end with quotes.
+  return is_multiline ? text.find_first_not_of(first, index) : index + 1;
+}
+
+// The parser recurses once for each part of a dotted key, and limits only the nesting of values.
+Status check_key_depths(std::string_view toml_text) {
+  constexpr size_t max_key_part_count = 16;
+  size_t part_count = 1;
+  for (std::string_view rest = toml_text; !rest.empty();
+       rest.remove_prefix(std::min(get_token_length(rest), rest.size()))) {
+    if (std::string_view("=,\n").find(rest.front()) != std::string_view::npos) {
+      part_count = 1;
+    } else if (rest.front() == '.' && ++part_count > max_key_part_count) {
+      return make_error(
+          ErrorCode::invalid_argument, "line {}: a dotted key has over {} parts",
+          std::ranges::count(toml_text.substr(0, toml_text.size() - rest.size()), '\n') + 1,
+          max_key_part_count);
+    }
+  }
+  return {};
+}
+
 bool is_valid_toml(const std::string& text) {
+  if (!check_key_depths(text)) {
+    return false;
+  }
   try {
     std::ignore = toml::parse(text);
     return true;
@@ -102,21 +139,6 @@ bool has_unquoted_string(const std::string& toml_text, size_t line_number) {
   return key.find('[') == std::string::npos && !text.empty() && text.find_first_of("\"'[{") != 0 &&
          !is_valid_toml(fmt::format("{} = {}", key, text)) &&
          is_valid_toml(fmt::format("{} = '{}'", key, text));
-}
-
-// The parser recurses once for each part of a dotted key, and a key cannot span lines.
-Status check_dot_counts(const std::string& toml_text) {
-  constexpr ptrdiff_t max_dot_count = 1000;
-  size_t line_number = 0;
-  for (const absl::string_view line : absl::StrSplit(toml_text, '\n')) {
-    ++line_number;
-    const ptrdiff_t dot_count = std::ranges::count(line, '.');
-    if (dot_count > max_dot_count) {
-      return make_error(ErrorCode::invalid_argument, "line {}: it has {} dots; expected at most {}",
-                        line_number, dot_count, max_dot_count);
-    }
-  }
-  return {};
 }
 
 std::string format_value(const std::string& text) {
@@ -146,7 +168,7 @@ std::string get_node_role_name(NodeRole role) {
 }
 
 Result<ConfigDocument> parse_config_document(const std::string& toml_text) {
-  if (const Status status = check_dot_counts(toml_text); !status) {
+  if (const Status status = check_key_depths(toml_text); !status) {
     return forward_error(status);
   }
   toml::table table;

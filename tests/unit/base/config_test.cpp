@@ -1,3 +1,4 @@
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
 
@@ -154,9 +155,29 @@ TEST(ConfigTest, DeeplyNestedKeyIsRejected) {
   for (int index = 0; index < 100'000; ++index) {
     key += ".a";
   }
-  for (const std::string& text : {key + " = 1", "[" + key + "]", "b = {" + key + " = 1}"}) {
-    EXPECT_TRUE(parse_config_document(text).error().message.starts_with("line 1: it has 100000"));
+  for (const std::string& text :
+       {key + " = 1", "[" + key + "]", "b = {" + key + " = 1}",
+        R"(b = {c = """x"""", )" + key + " = 1}", R"(b = {c = '\', "#=" . )" + key + " = 1}"}) {
+    EXPECT_EQ(parse_config_document(text).error().message,
+              "line 1: a dotted key has over 16 parts");
   }
+}
+
+// K964.
+TEST(ConfigTest, DottedKeysInNestedTablesAreRejected) {
+  for (const size_t part_count : {16, 900}) {
+    const std::string key = absl::StrJoin(std::vector<std::string>(part_count, "a"), ".");
+    std::string text = "1";
+    for (int level = 0; level < 120; ++level) {
+      text = fmt::format("{{{} = [\n{}]}}", key, text);
+    }
+    EXPECT_FALSE(parse_config_document("x = " + text));
+  }
+}
+
+TEST(ConfigTest, DotsInStringsAndCommentsAreUnlimited) {
+  const std::string dots(2000, '.');
+  EXPECT_TRUE(parse_config_document(fmt::format("# {0}\nkey_file = \"\\\"{0}\" # '{0}\n", dots)));
 }
 
 TEST(ConfigTest, MalformedFileIsRejectedWithItsLine) {
