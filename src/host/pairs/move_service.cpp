@@ -242,7 +242,8 @@ Task<Status> MoveService::run_settlement(Sides& sides, std::string name, PairInd
   if (status && copy->is_unsettled() && copy->move->id == record.id) {
     status = co_await lock_entry(destination, copy->id, name, record.id);
   }
-  if (!status) {
+  // The source's epoch may have ended during any wait for the destination.
+  if (status = status.and_then([&source] { return source.check_epoch(); }); !status) {
     co_return status;
   }
   // I23: after a rollback, the source may have lost the commit, and the destination the activation

@@ -430,6 +430,39 @@ TEST_P(SingleMove, DiskStaysForAnOwnerWhoseHostHasJustJoined) {
   EXPECT_EQ(vm_count, 1);
 }
 
+// K960.
+TEST_P(SingleMove, SettlementSurvivesAFenceInTheSourcePair) {
+  const size_t mover_index = (*workload.vm_host + 1) % host_count;
+  const NodeConfig& mover = cluster.get_config().hosts[mover_index];
+  const CreateDisksRequest creation{{"closed"}, mebibyte, DiskPolicy::single_writer};
+  ASSERT_TRUE(simulator.run_task(send_request(mover_index, creation, PairIndex{})));
+  const uint64_t commit_count = named_counter<"move.commit_started">;
+  const uint64_t settled_count = named_counter<"move.settled">;
+  tasks.spawn(call_host(cluster.get_controller_loop(), mover.address,
+                        MoveDiskRequest{"closed", destination}, 500ms),
+              [](const Result<MoveProgress>&) {});
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return named_counter<"move.commit_started"> > commit_count; }, 10s));
+  const std::array targets{&cluster.get_node(Role::target, targets_per_pair),
+                           &cluster.get_node(Role::target, targets_per_pair + 1)};
+  for (ClusterNode* target : targets) {
+    target->process->pause_process();
+  }
+  simulator.run_for(1s);  // The move is abandoned, and its settlement waits for the destination.
+  faults.record_disruption(cluster.get_node(Role::host, mover_index), 60s);
+  SimulatedCluster& source = cluster.get_pair(0);
+  ASSERT_TRUE(simulator.run_task(
+      fence_host(source.get_controller_loop(), source.get_config(), mover.name)));
+  simulator.run_for(1s);
+  for (ClusterNode* target : targets) {
+    target->process->resume_process();
+  }
+  EXPECT_TRUE(
+      simulator.run_until([&] { return named_counter<"move.settled"> > settled_count; }, 60s));
+  EXPECT_TRUE(simulator.run_task(send_request(mover_index, DeleteDisksRequest{{"closed"}})));
+  stop_and_check();
+}
+
 TEST_P(SingleMove, LockThatIsRequestedDuringTheCommitPreventsAResumption) {
   const CreateDisksRequest creation{{"locks"}, mebibyte, DiskPolicy::shared};
   ASSERT_TRUE(simulator.run_task(send_request(0, creation, destination)));
