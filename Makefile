@@ -1,5 +1,5 @@
 # Each target first installs the Debian packages that it needs and that are missing.
-.PHONY: build package test upgrade-test openstack-test demo lint clean
+.PHONY: build package test upgrade-test debian-test openstack-test demo lint clean
 
 build:
 	@scripts/install-packages build
@@ -20,6 +20,13 @@ upgrade-test:
 	@scripts/build release fencevol fault_shim
 	@tests/upgrade/build-releases
 	@/usr/bin/python3 -m pytest -q -n 4 tests/upgrade
+
+# Needs root. It installs a Debian machine under build/, and runs that under emulation.
+debian-test:
+	@scripts/install-packages build test debian
+	@scripts/build-package
+	@tests/debian/build-image build/debian
+	@/usr/bin/python3 -m pytest -q -n 4 tests/debian
 
 # Needs root. It installs OpenStack under build/, and so is no part of `make test`.
 openstack-test:

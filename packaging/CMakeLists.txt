@@ -15,7 +15,8 @@ install(TARGETS fencevol fencevol-bench)
 install(PROGRAMS ${PROJECT_SOURCE_DIR}/scripts/demo TYPE BIN RENAME fencevol-demo)
 install(PROGRAMS libvirt/fencevol-grow TYPE BIN)
 install(PROGRAMS fence_fencevol TYPE SBIN)
-install(PROGRAMS libvirt/libvirt-hook libvirt/resume-guests DESTINATION libexec/fencevol)
+install(PROGRAMS libvirt/hook-launcher libvirt/libvirt-hook libvirt/resume-guests
+        DESTINATION libexec/fencevol)
 # Nova loads a compute driver only from its own package `nova.virt`.
 install(DIRECTORY openstack/ DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 foreach(page ${manual_pages})

@@ -399,3 +399,8 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K681](K681-stale-client-of-a-moved-disk.md): A stale plain client is admitted to a disk that has moved
 - [K780](K780-inactive-destination-cannot-migrate.md): A destination that has not yet run cannot migrate again
 - [K790](K790-reset-during-move.md): an unfinished copy becomes the disk after a reset
+- [K930](K930-apparmor-denies-the-hook.md): On Debian 12, the hook's installation makes libvirt kill every VM
+- [K960](K960-settlement-after-a-fence.md): A host crashes if it is fenced while it settles a move
+- [K961](K961-disabled-avx.md): Every node and command dies of SIGILL if the kernel has not enabled AVX
+- [K962](K962-planted-files.md): `key generate` and `cluster up` write through a planted file
+- [K964](K964-nested-dotted-keys.md): Nested dotted keys crash the configuration parser

@@ -53,18 +53,22 @@ class LibvirtDaemon:
         wait_until(is_stored, f"the hook has stored the token of {domain_name}")
 
 
+def install_hook_launcher(prefix: Path, destination: Path, hook_prefix: Path) -> None:
+    """Copies the launcher of `prefix` as the guide does after an installation from source."""
+    text = (prefix / "libexec/fencevol/hook-launcher").read_text()
+    destination.parent.mkdir(parents=True, exist_ok=True)
+    destination.write_text(text.replace("\nprefix=/usr\n", f"\nprefix={hook_prefix}\n"))
+    destination.chmod(0o755)
+
+
 @contextlib.contextmanager
 def run_libvirt_daemon(cluster: Cluster, host: Node, prefix: Path) -> Iterator[LibvirtDaemon]:
     """The daemon runs the package's hook, and finds `host` at the package's default socket path."""
     daemon = LibvirtDaemon(cluster.scratch_directory / host.name, host)
     directory = daemon.directory
-    links = {
-        "etc/hooks/qemu.d/fencevol": prefix / "libexec/fencevol/libvirt-hook",
-        "run/fencevol/nbd/nbd.sock": host.socket_path,
-    }
-    for name, target in links.items():
-        (directory / name).parent.mkdir(parents=True)
-        (directory / name).symlink_to(target)
+    install_hook_launcher(prefix, directory / "etc/hooks/qemu.d/fencevol", hook_prefix=prefix)
+    (directory / "run/fencevol/nbd").mkdir(parents=True)
+    (directory / "run/fencevol/nbd/nbd.sock").symlink_to(host.socket_path)
     config_directory = directory / ".config/libvirt"
     config_directory.mkdir(parents=True)
     (config_directory / "qemu.conf").write_text('stdio_handler = "file"\n')

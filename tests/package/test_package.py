@@ -91,9 +91,10 @@ def test_postinst_succeeds_in_a_chroot_without_proc(package_path, prefix, tmp_pa
     root = tmp_path / "root"
     for name in ["sysusers.d", "tmpfiles.d"]:
         shutil.copytree(prefix / "lib" / name, root / "usr/lib" / name)
+    shutil.copytree(prefix / "libexec", root / "usr/libexec")
     (root / "etc").mkdir()
     run_command("dpkg-deb", "--control", package_path, root / "control")
-    programs = ["/bin/sh", "/bin/ln", "/bin/mkdir", "/bin/systemd-sysusers"]
+    programs = ["/bin/sh", "/bin/install", "/bin/mkdir", "/bin/mv", "/bin/systemd-sysusers"]
     programs += ["/bin/systemd-tmpfiles"]
     for path in programs + re.findall(r"(/\S+) \(0x", run_command("ldd", *programs).stdout):
         destination = root / path.lstrip("/")
@@ -102,8 +103,8 @@ def test_postinst_succeeds_in_a_chroot_without_proc(package_path, prefix, tmp_pa
     user_options = [] if os.getuid() == 0 else ["--map-root-user"]
     run_command("unshare", *user_options, f"--root={root}", "/control/postinst", "configure")
     assert "fencevol-clients:" in (root / "etc/group").read_text()
-    hook_path = (root / "etc/libvirt/hooks/qemu.d/fencevol").readlink()
-    assert os.access(prefix / hook_path.relative_to("/usr"), os.X_OK)
+    hook_path = root / "etc/libvirt/hooks/qemu.d/fencevol"
+    assert not hook_path.is_symlink() and os.access(hook_path, os.X_OK)
 
 
 def test_example_configuration_fits_the_units(prefix):

@@ -1,0 +1,102 @@
+"""The installation, upgrade and removal of the package on a hypervisor with running VMs."""
+
+from harness import REPOSITORY
+
+HOOK_PATH = "/etc/libvirt/hooks/qemu.d/fencevol"
+DISKLESS_DOMAIN = """<domain type='qemu'><name>{name}</name><memory unit='MiB'>32</memory>
+<os><type arch='x86_64' machine='pc'>hvm</type></os>
+<devices><controller type='usb' model='none'/><memballoon model='none'/></devices></domain>"""
+# The timeouts are long because of the emulation.
+CLUSTER_SETTINGS = """key_file = "/etc/fencevol/cluster.key"
+volume_size = "8G"
+heartbeat_interval = "1s"
+lease_timeout = "20s"
+target_timeout = "20s"
+fence_timeout = "30s"
+target.store_size = "128M"
+target.cache_size = "16M"
+host.cache_size = "32M"
+"""
+NODES = [("monitor", ""), ("target", ""), ("target", "-b"), ("host", "")]
+
+
+def start_cluster(machine, share_directory):
+    """Follows the installation guide, with a second target as docs/guide/pairs.md adds one."""
+    text = CLUSTER_SETTINGS
+    for port, (role, suffix) in enumerate(NODES, 7400):
+        text += f'[[{role}s]]\nname = "{role}-guest{suffix}"\naddress = "127.0.0.1:{port}"\n'
+        text += f'data_directory = "/var/lib/fencevol/{role}{suffix}"\n'
+        text += f'runtime_directory = "/run/fencevol/{role}{suffix}"\n'
+    (share_directory / "settings").write_text(text + 'nbd_socket = "/run/fencevol/nbd/nbd.sock"\n')
+    for command in [
+        "cd /etc/fencevol; fencevol key generate cluster.key | cat - /mnt/settings >cluster.toml",
+        "chown root:fencevol /etc/fencevol/*; chmod 640 /etc/fencevol/*",
+        "sed -e 's/=target-%l/&-b/' -e 's/^After=/&fencevol-monitor.service /'"
+        " /lib/systemd/system/fencevol-target.service"
+        " >/etc/systemd/system/fencevol-target-b.service",
+        "for node in monitor-guest target-guest{,-b};"
+        " do runuser -u fencevol -- fencevol format $node; done",
+        "systemctl enable --now fencevol-{monitor,target,target-b,host}",
+        "usermod --append --groups fencevol-clients libvirt-qemu",
+        "fencevol wait --timeout 2min",
+    ]:
+        machine.run_command(command)
+
+
+def start_diskless_domain(machine, share_directory, name):
+    (share_directory / f"{name}.xml").write_text(DISKLESS_DOMAIN.format(name=name))
+    machine.run_command(f"virsh create --paused /mnt/{name}.xml")
+
+
+def restart_libvirt_and_list_domains(machine):
+    machine.run_command("systemctl restart libvirtd")
+    # libvirtd reconnects to its domains in the background, and a monitor command waits for that.
+    machine.try_command(
+        "for name in $(virsh list --name); do virsh qemu-monitor-command $name --hmp help; done"
+    )
+    return set(machine.run_command("virsh list --name").split())
+
+
+def test_no_change_of_the_package_stops_a_domain_without_a_fencevol_disk(machine, tmp_path):
+    """K930."""
+    names = set()
+    for command in [
+        "virsh list; grep -x 'libvirtd (enforce)' /sys/kernel/security/apparmor/profiles",
+        "dpkg -i /mnt/fencevol.deb",
+        # An upgrade from release 0.3.0, which installed a link.
+        f"ln -sf /usr/libexec/fencevol/libvirt-hook {HOOK_PATH}; dpkg -i /mnt/fencevol.deb",
+        "echo 'def (' >/usr/libexec/fencevol/libvirt-hook",
+        f"rm {HOOK_PATH}; dpkg -i /mnt/fencevol.deb; test ! -e {HOOK_PATH}",
+        f"dpkg -r fencevol; dpkg -i /mnt/fencevol.deb; test -x {HOOK_PATH}",
+        f"dpkg -r fencevol; test ! -e {HOOK_PATH}",
+    ]:
+        machine.run_command(command)
+        assert restart_libvirt_and_list_domains(machine) == names, command
+        name = f"vm-{len(names)}"
+        start_diskless_domain(machine, tmp_path / "share", name)
+        names.add(name)
+
+
+def test_example_domain_runs_under_apparmor(machine, tmp_path):
+    machine.run_command("dpkg -i /mnt/fencevol.deb")
+    start_cluster(machine, tmp_path / "share")
+    assert restart_libvirt_and_list_domains(machine) == set()
+    xml = (REPOSITORY / "packaging/examples/domain.xml").read_text()
+    xml = xml.replace("type='kvm'", "type='qemu'").replace("unit='GiB'>2<", "unit='MiB'>64<")
+    (tmp_path / "share/vm-1.xml").write_text(xml)
+    machine.run_command("fencevol disk create vm-1 --size 64M; virsh define /mnt/vm-1.xml")
+    wait_for_token = "until virsh dumpxml vm-1 | grep token=; do sleep 1; done"
+    machine.run_command(f"virsh start --paused vm-1; {wait_for_token}; pgrep -f '[r]esume-guests'")
+    machine.run_command(f"virsh managedsave vm-1; virsh start --paused vm-1; {wait_for_token}")
+    machine.run_command("dpkg -i /mnt/fencevol.deb")
+    assert restart_libvirt_and_list_domains(machine) == {"vm-1"}
+    list_attachments = "fencevol attachments --socket /run/fencevol/nbd/nbd.sock"
+    assert "vm-1" in machine.run_command(list_attachments)
+    machine.run_command("virsh destroy vm-1")
+    assert "vm-1" not in machine.run_command(list_attachments)
+    assert "fencevol" not in machine.try_command("dmesg | grep DENIED")[1]
+
+    read_filter = "cat /proc/$(systemctl show --value -p MainPID fencevol-host)/coredump_filter"
+    assert int(machine.run_command(read_filter), 16) == 1 << 4  # Only ELF headers.
+    machine.run_command("dpkg -r fencevol")
+    assert machine.try_command("pgrep -x fencevol") == (1, "")
