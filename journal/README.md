@@ -67,6 +67,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [client-guards](client-guards.md): A lost client registry, the disks of a stopped host, and commands against node states
 - [single-writer](single-writer.md): The single-writer policy, and takeovers after outdated reads
 - [second-starts](second-starts.md): Single-writer by default, and telling a second start from a migration
+- [ownership](ownership.md): No guess grants a disk: plain migrations, flash devices, and the reason of a detach
 - [plain-export-names](plain-export-names.md): Refusals in place of guesses, the wait for a connected writer, and lock tokens
 - [no-hole](no-hole.md): What write-zeroes with `NO_HOLE` reserves
 - [nbd-memory](nbd-memory.md): Bounding the memory of NBD clients

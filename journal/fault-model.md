@@ -19,11 +19,9 @@ processes, requests and payloads from a history that must be refused as from one
 | Case | Must be refused | Must be served | Passing test with a token |
 |---|---|---|---|
 | [K30](bugs/K30-forking-proxy.md) | After a crash of its host, a client reconnects through a proxy that executes a new program, or on another host's socket, and flushes | A new client connects through that proxy; a tool that has seen its session fail opens the disk on another host. Each flushes | `test_displaced_client_cannot_reconnect_through_its_proxy`, `test_unknown_malformed_and_foreign_tokens_change_nothing` |
-| [K31](bugs/K31-vm-mistakes.md) | A migration completes; its source is resumed, writes, flushes and exits; the destination writes | The source writes and flushes before the switchover, and exits; the destination writes. The traces of real QEMUs were equal | `test_successor_becomes_the_owner`, `test_restore_is_refused_after_a_change` |
-| [K419](bugs/K419-stale-reader-migrates.md) | A stale VM and a current one have a disk open read-only, and the stale one migrates | The current one migrates. QEMU sends no request for a read-only disk at a switchover | `test_readers_exclude_writers_and_migrate` |
 | [K311](bugs/K311-orphan-of-a-former-holder.md) | An orphaned descendant of a holder writes another disk after the lock's loss | An unrelated daemon, or a VM that the holder has started, writes that disk | `test_token_writes_no_disk_after_the_next_grant` |
 
-The other design is to refuse both histories of each row. For K31 and K419 that ends every migration by plain names; for K30 every client whose program the host
+The other design is to refuse both histories of each row. That has closed K31 and K419 ([ownership](ownership.md)). For K30 it ends every client whose program the host
 does not know; for K311 every plain writer on a host that has lost a lock. Each would stop programs that follow the manual, to protect against a mistake that a token already excludes.
 The expected failures of `tests/known_bugs` stay, as for K23 and K33, so that a change of these limits is noticed.
 

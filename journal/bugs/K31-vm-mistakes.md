@@ -1,6 +1,6 @@
 # K31: A restored VM, a resumed source, or two guests behind one daemon overwrite saved data
 
-**Open. No fix in the host is possible.** Known by reasoning; the clients tester, a model, showed all three cases.
+**Fixed; see the last section.** It was long thought that no fix in the host is possible. Known by reasoning; the clients tester, a model, showed all three cases.
 
 For each mistake there is a correct use that gives the host the same input. Each pair was run with QEMU 7.2, with the same options
 and `-trace nbd_send_request`. The traces of a pair were equal in every command, flag, offset and length, and so were the payloads.
@@ -24,3 +24,8 @@ A fix needs the launcher to pass the disk's writer revision of the time of the c
 ## Since [plain export names](../plain-export-names.md) were restricted
 
 **Closed for tokens.** Through plain names, a restore, a storage daemon and a destination beside its resumed source are refused (`tests/cluster/test_second_starts.py`). A resumed source that writes and exits first stays open.
+
+## Since [plain names neither migrate nor restore](../ownership.md)
+
+**Fixed.** The host refuses both histories: a process with `-incoming` cannot open a plain name. The test is
+`test_migration_to_a_plain_name_is_refused`, and `test_domain_with_a_plain_name_starts_but_does_not_migrate` under libvirt. It costs one restart of each VM with plain names that is to migrate.

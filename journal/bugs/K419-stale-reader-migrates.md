@@ -14,3 +14,8 @@
 ## Since [plain export names](../plain-export-names.md) were restricted
 
 **Closed for tokens.** Through a plain name, a stale VM has no claim, so its destination finds no source and is refused (`test_stale_vm_is_no_source_of_a_migration`). Another connected client can still pass for the source; `attach --read-only` excludes the write itself.
+
+## Since [plain names neither migrate nor restore](../ownership.md)
+
+**Fixed.** The host refuses both histories: a process with `-incoming` cannot open a plain name. The test is
+`test_migration_to_a_plain_name_is_refused`. It costs one restart of each VM with plain names that is to migrate.

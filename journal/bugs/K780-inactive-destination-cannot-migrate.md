@@ -1,6 +1,6 @@
 # K780: A destination that has not yet run cannot migrate again
 
-Found with QEMU 11.1 by a tester, a model. It is open for plain names.
+Found with QEMU 11.1 by a tester, a model.
 
 **Symptom.** A VM with qcow2 is paused during a migration with `late-block-activate`. Its next migration fails with `EIO`; `cont` still works.
 
@@ -29,3 +29,8 @@ The bug costs a failed migration of a paused VM and no data, whereas a wrong exe
 
 **Tests.** QEMU 11.1 is not packaged for Debian 12, so the tests send that flush through the monitor: `test_attached_destination_flushes_before_its_activation`, and
 `tests/known_bugs/test_inactive_destinations.py`.
+
+## Since [plain names neither migrate nor restore](../ownership.md)
+
+**Fixed.** The host refuses both histories: a process with `-incoming` cannot open a plain name. The test is
+`test_migration_to_a_plain_name_is_refused`, and `test_destination_flushes_before_its_activation` with a token. It costs one restart of each VM with plain names that is to migrate.

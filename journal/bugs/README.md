@@ -404,3 +404,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K961](K961-disabled-avx.md): Every node and command dies of SIGILL if the kernel has not enabled AVX
 - [K962](K962-planted-files.md): `key generate` and `cluster up` write through a planted file
 - [K964](K964-nested-dotted-keys.md): Nested dotted keys crash the configuration parser
+- [K932](K932-offline-migration.md): A second start after an offline migration displaces the running VM
+- [K936](K936-flash-device-drops-writes.md): A restart of the host, or a plain migration, drops UEFI variables

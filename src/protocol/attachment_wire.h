@@ -17,9 +17,8 @@ enum class AttachMode : uint8_t {
   force,
   after,
   from_token,
-  from_plain,
-  from_trusted_plain,  // The operator confirms that the source is not stale.
-  read_only
+  // Release 0.3.0 has used 4 and 5 for `--from plain`.
+  read_only = 6
 };
 
 // In these requests, `client` is a token of the host or its alias.

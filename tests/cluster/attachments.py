@@ -30,6 +30,15 @@ def get_token(export: str) -> str:
     return export.split("/")[1]
 
 
+def attach_successor(host: Node, export: str) -> str:
+    """Returns the export name for the destination of a migration from `export`."""
+    return attach_export(host, export.split("/", 2)[2], "--from", get_token(export))
+
+
+def hand_over_export(host: Node, export: str) -> None:
+    run_on_host(host, "handover", get_token(export))
+
+
 def list_attachments(host: Node, *arguments: Argument) -> Any:
     return json.loads(run_on_host(host, "attachments", "--json", *arguments))
 

@@ -44,7 +44,7 @@ def test_owner_excludes_other_clients_until_its_detach(host, second_host, disk):
         assert not handle.can_multi_conn()
         handle.pwrite(b"mine", 0)
         assert "another connection" in open_refused_export(host, f"/{token}/{disk}")
-    for options in ([], ["--read-only"], ["--from", "plain"], ["--after", token]):
+    for options in ([], ["--read-only"], ["--after", token]):
         assert f"token {token} on host-0" in run_refused(second_host, "attach", *options, disk)
     assert f"token {token} on host-0" in start_refused_vm(second_host, disk)
     with open_disk(second_host, disk) as plain:
@@ -216,37 +216,14 @@ def test_readers_exclude_writers_and_migrate(host, second_host, disk):
     assert "not the disk's live owner" in run_refused(second_host, "attach", "--from", first, disk)
 
 
-def test_successor_of_a_plain_writer_takes_over(host, second_host, disk):
-    with open_disk(host, disk) as source:
-        source.pwrite(b"old1", 0)
-        assert "--from plain" in run_refused(second_host, "attach", disk)
-        token = attach_disks(second_host, "--from", "plain", disk)
-        source.pwrite(b"old2", 0)
-        with open_disk(second_host, f"/{token}/{disk}") as destination:
-            destination.pwrite(b"new1", 4)
-            assert_stale(source)
-            assert destination.pread(8, 0) == b"old2new1"
-
-
-def test_successor_of_a_plain_vm_is_stale_after_a_third_clients_write(host, second_host, disk):
-    with Vm(host, disk) as source:
-        assert "--from plain" in run_refused(second_host, "attach", disk)
-        token = attach_disks(second_host, "--from", "plain", disk)
-        assert source.run_request("write 0 4k")
-        assert get_states(second_host, token) == {disk: "successor"}
-    run_qemu_io(host, disk, "write 0 4k")
-    assert "is stale" in run_refused(second_host, "handover", token)
-
-
-@pytest.mark.parametrize("option", ["--from", "--after"])
-def test_idle_successor_of_a_plain_writer_migrates_or_restores(host, second_host, disk, option):
-    with open_disk(host, disk) as source:
-        source.pwrite(b"data", 0)
-        token = attach_disks(second_host, "--from", "plain", disk)
-        assert "without a token" in run_refused(host, "attach", "--from", token, disk)
-    if option == "--after":
-        run_on_host(second_host, "detach", token)
-    write_and_detach(host, disk, option, token)
+def test_plain_writer_and_plain_vm_exclude_an_attach(host, second_host, disk):
+    with open_disk(host, disk) as writer:
+        writer.pwrite(b"data", 0)
+        assert "a writer without a token" in run_refused(second_host, "attach", disk)
+        assert "expected a token" in run_refused(second_host, "attach", "--from", "plain", disk)
+    with Vm(host, disk) as vm:
+        assert "a VM without a token" in run_refused(second_host, "attach", disk)
+        assert vm.run_request("write 0 4k")
 
 
 def test_shared_disk_has_several_writers(host, second_host, shared_disk):

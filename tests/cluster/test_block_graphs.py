@@ -4,8 +4,8 @@ import os
 
 import pytest
 
-from attachments import attach_export, get_token
-from clients import open_disk
+from attachments import attach_export, attach_successor, hand_over_export
+from clients import open_disk, run_qemu_io
 from harness import MIB, run_command
 from test_hidden_clients import start_relay
 from test_second_starts import INCOMING, Vm
@@ -29,24 +29,22 @@ def create_luks_disk(cluster, directory, payload_size):
     return disk
 
 
-def make_export_names(cluster, disk, has_tokens):
+def make_export_names(cluster, disk):
     """Returns those of a migration's source and destination."""
-    if not has_tokens:
-        return disk, disk
     export = attach_export(cluster.hosts[0], disk)
-    return export, attach_export(cluster.hosts[1], disk, "--from", get_token(export))
+    return export, attach_successor(cluster.hosts[1], export)
 
 
-def can_write_after_migration(cluster, disk, graph, has_tokens=False):
+def can_write_after_migration(cluster, disk, graph):
     """The source overwrites what the destination has read at its start."""
     options = ["-object", SECRET, "-blockdev", f"node-name=top,{graph}", *DEVICE]
-    exports = make_export_names(cluster, disk, has_tokens)
+    exports = make_export_names(cluster, disk)
     with Vm(cluster.hosts[0], exports[0], *options) as source:
         assert source.run_request("write -P 1 0 64k", "top")
         with Vm(cluster.hosts[1], exports[1], *options, *INCOMING) as destination:
             assert source.run_request("write -P 2 0 1M", "top")
             assert source.migrate_to(destination, cluster.scratch_directory / disk)
-            source.kill_process()
+            hand_over_export(cluster.hosts[1], exports[1])
             assert destination.run_request("read -P 2 0 1M", "top")
             return destination.run_request("write 0 4k", "top")
 
@@ -55,21 +53,19 @@ def test_vm_with_a_copy_on_read_filter_migrates(shared_cluster, disk):
     assert can_write_after_migration(shared_cluster, disk, "driver=copy-on-read,file=root")
 
 
-@pytest.mark.parametrize("has_tokens", [False, True])
 @pytest.mark.parametrize("driver", ["qcow2", "copy-on-read"])
-def test_image_at_an_offset_migrates_only_with_tokens(
-    shared_cluster, disk, tmp_path, driver, has_tokens
+def test_image_at_an_offset_migrates(
+    shared_cluster, disk, tmp_path, driver
 ):
     """K479."""
     run_command("qemu-img", "create", "-f", "qcow2", tmp_path / "image", "32M")
     with open_disk(shared_cluster.hosts[0], disk) as handle:
         handle.pwrite((tmp_path / "image").read_bytes(), MIB)
     graph = f"driver={driver},file.driver=raw,file.offset={MIB},file.file=root"
-    assert can_write_after_migration(shared_cluster, disk, graph, has_tokens) == has_tokens
+    assert can_write_after_migration(shared_cluster, disk, graph)
 
 
-@pytest.mark.parametrize("has_tokens", [False, True])
-def test_qcow2_inside_luks_migrates_only_with_tokens(shared_cluster, tmp_path, has_tokens):
+def test_qcow2_inside_luks_migrates(shared_cluster, tmp_path):
     """K594."""
     disk, image = create_luks_disk(shared_cluster, tmp_path, 8 * MIB), tmp_path / "image"
     run_command("qemu-img", "create", "-f", "qcow2", image, "4M")
@@ -78,18 +74,19 @@ def test_qcow2_inside_luks_migrates_only_with_tokens(shared_cluster, tmp_path, h
     options = ["-n", "--object", SECRET, "-f", "raw", "--target-image-opts"]
     run_command("qemu-img", "convert", *options, image, target)
     graph = "driver=qcow2,file.driver=luks,file.key-secret=key,file.file=root"
-    assert can_write_after_migration(shared_cluster, disk, graph, has_tokens) == has_tokens
+    assert can_write_after_migration(shared_cluster, disk, graph)
 
 
 def test_vm_with_a_probed_luks_image_migrates(shared_cluster, tmp_path):
     disk, hosts = create_luks_disk(shared_cluster, tmp_path, MIB), shared_cluster.hosts
     options = ["-object", SECRET, "-drive", "if=none,id=top,key-secret=key,file=json:"]
     options[-1] += '{"file":"root"}'
-    with Vm(hosts[0], disk, *options, *DEVICE) as source:
-        with Vm(hosts[1], disk, *options, *DEVICE, *INCOMING) as destination:
+    exports = make_export_names(shared_cluster, disk)
+    with Vm(hosts[0], exports[0], *options, *DEVICE) as source:
+        with Vm(hosts[1], exports[1], *options, *DEVICE, *INCOMING) as destination:
             assert source.run_request("write -P 1 0 4k", "top")
             assert source.migrate_to(destination, shared_cluster.scratch_directory / disk)
-            source.kill_process()
+            hand_over_export(hosts[1], exports[1])
             assert destination.run_request("write 0 4k", "top")
 
 
@@ -104,22 +101,21 @@ def test_vm_with_a_probed_luks_image_migrates(shared_cluster, tmp_path):
     ],
     ids=["luks", "luks_in_several_requests", "size", "offset", "filter"],
 )
-@pytest.mark.parametrize("has_tokens", [False, True])
-def test_flash_device_in_a_part_of_a_disk_migrates_only_with_tokens(
-    shared_cluster, tmp_path, graph, size, has_tokens
+def test_flash_device_in_a_part_of_a_disk_migrates(
+    shared_cluster, tmp_path, graph, size
 ):
     """K626."""
     cluster = shared_cluster
     is_luks = graph == LUKS_GRAPH
     disk = create_luks_disk(cluster, tmp_path, size) if is_luks else cluster.create_disk()
-    assert can_write_flash_after_migration(cluster, disk, graph, has_tokens) == has_tokens
+    assert can_write_flash_after_migration(cluster, disk, graph)
 
 
 @pytest.mark.parametrize("relay", ["socat", "storage_daemon"])
 def test_flash_device_migrates_by_token_behind_a_relay(cluster, relay):
     hosts, disk = cluster.hosts, cluster.create_disk(size=2 * MIB)
     options = make_flash_options(cluster, disk, "driver=raw,file=root")
-    exports = make_export_names(cluster, disk, has_tokens=True)
+    exports = make_export_names(cluster, disk)
     with (
         start_relay(cluster, relay, hosts[0], exports[0]) as source_export,
         start_relay(cluster, relay, hosts[1], exports[1]) as destination_export,
@@ -132,21 +128,6 @@ def test_flash_device_migrates_by_token_behind_a_relay(cluster, relay):
         assert destination.run_request("read -P 2 8k 512", "top")
 
 
-def test_flash_device_of_a_whole_disk_is_rewritten_without_a_wait_for_the_source(cluster):
-    """The source's requests bypass the device's memory, so the last one restores its content."""
-    hosts, disk = cluster.hosts, cluster.create_disk(size=2 * MIB)
-    options = make_flash_options(cluster, disk, "driver=raw,file=root")
-    with Vm(hosts[0], disk, *options) as source:
-        assert source.run_request("write -P 1 4k 512", "top")
-        with Vm(hosts[1], disk, *options, *INCOMING) as destination:
-            assert source.run_request("write -P 0 4k 512", "top")
-            assert source.migrate_to(destination, cluster.scratch_directory / disk)
-            assert destination.get_status() == "running"  # It has rewritten the device.
-            assert "waits for its connected writer" not in hosts[1].read_log()
-            source.kill_process()
-            assert destination.run_request("write -P 2 8k 512", "top")
-
-
 def make_flash_options(cluster, disk, graph):
     firmware = cluster.scratch_directory / f"firmware-{disk}"
     firmware.write_bytes(b"\xf4" * 65536)  # Every instruction is HLT.
@@ -157,9 +138,9 @@ def make_flash_options(cluster, disk, graph):
     ]
 
 
-def can_write_flash_after_migration(cluster, disk, graph, has_tokens):
+def can_write_flash_after_migration(cluster, disk, graph):
     options = make_flash_options(cluster, disk, graph)
-    exports = make_export_names(cluster, disk, has_tokens)
+    exports = make_export_names(cluster, disk)
     with Vm(cluster.hosts[0], exports[0], *options) as source:
         with Vm(cluster.hosts[1], exports[1], *options, *INCOMING) as destination:
             assert source.run_request("write -P 1 4k 512", "top")
@@ -169,73 +150,16 @@ def can_write_flash_after_migration(cluster, disk, graph, has_tokens):
             return destination.run_request("write -P 2 8k 512", "top")
 
 
-@pytest.mark.parametrize("variant", ["geometry_probe", "lower_read", "higher_read"])
-def test_overwrite_of_an_outdated_read_fails_on_a_disk(shared_cluster, disk, variant):
-    hosts = shared_cluster.hosts
-    device = DEVICE if variant == "geometry_probe" else []
-    options = ["-blockdev", "node-name=top,driver=raw,file=root", *device]
-    source = Vm(hosts[0], disk, *options)
-    with source, Vm(hosts[1], disk, *options, *INCOMING) as destination:
-        assert destination.run_request("read 1M 128k")
-        if not device:
-            assert destination.run_request(f"read {'4k' if variant == 'lower_read' else '2M'} 4k")
-        assert source.run_request("write -P 1 1M 4k")
-        assert source.migrate_to(destination, shared_cluster.scratch_directory / disk)
-        source.kill_process()
-        assert not destination.run_request("write 1M 128k")
-
-
-def can_overwrite_outdated_read(cluster, disk, driver, is_host_restarted=False):
-    hosts = cluster.hosts
-    firmware = cluster.scratch_directory / f"firmware-{disk}"
-    firmware.write_bytes(b"\xf4" * 65536)  # Every instruction is HLT, so the guest reads nothing.
-    options = ["-machine", "pc", "-m", "16", "-bios", firmware]
-    with Vm(hosts[0], disk, *options) as writer, Vm(hosts[1], disk, *options, *INCOMING) as vm:
-        assert writer.migrate_to(vm, cluster.scratch_directory / disk)
-        writer.resume_after_migration()
-        device = {"driver": driver, "drive": "root", "serial": "1", "share-rw": True}
-        vm.run_monitor_command("device_add", device)
-        if is_host_restarted:
-            hosts[1].stop_process()
-            hosts[1].start_process()
-        assert vm.run_request("read 1M 64k")
-        assert writer.run_request("write -f -P 1 1M 4k")
-        writer.kill_process()
-        return vm.run_request("write 1M 64k")
-
-
-@pytest.mark.parametrize("size", [64 * MIB, 257 * MIB])
-def test_overwrite_of_an_outdated_read_fails_on_an_nvme_disk(shared_cluster, size):
-    """K625."""
-    disk = shared_cluster.create_disk(size=size)
-    assert not can_overwrite_outdated_read(shared_cluster, disk, "nvme")
-
-
-def test_overwrite_of_an_outdated_read_fails_after_a_reconnect(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster()
-    disk = cluster.create_disk()
-    assert not can_overwrite_outdated_read(cluster, disk, "virtio-blk", is_host_restarted=True)
-
-
-def can_flush_before_activation(cluster, has_tokens):
-    """QEMU 11.1 sends this flush when a VM that is paused since its migration migrates again.
+def test_destination_flushes_before_its_activation(shared_cluster):
+    """K780: QEMU 11.1 sends this flush when a VM that is paused since its migration migrates again.
 
     With `late-block-activate`, it has not read the qcow2 header again by then.
     """
+    cluster = shared_cluster
     disk = cluster.create_disk()
-    exports = make_export_names(cluster, disk, has_tokens)
-    with Vm(cluster.hosts[0], exports[0]) as source:
-        with Vm(cluster.hosts[1], exports[1], *INCOMING) as destination:
-            assert destination.run_request("read 0 4k")
-            assert source.run_request("write -f -P 1 0 4k")
-            assert source.migrate_to(destination, cluster.scratch_directory / disk)
-            source.kill_process()
-            # The command `flush` reports no error.
-            arguments = {"command-line": 'qemu-io root "flush"'}
-            destination.run_monitor_command("human-monitor-command", arguments)
-    return "may neither write nor migrate" not in cluster.hosts[1].read_log()
-
-
-def test_attached_destination_flushes_before_its_activation(cluster):
-    assert can_flush_before_activation(cluster, has_tokens=True)
+    exports = make_export_names(cluster, disk)
+    with open_disk(cluster.hosts[1], exports[1]) as destination:
+        destination.pread(4096, 0)
+        run_qemu_io(cluster.hosts[0], exports[0], "write -f -P 1 0 4k")
+        destination.flush()
+        assert destination.pread(4096, 0) == b"\1" * 4096

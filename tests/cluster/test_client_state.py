@@ -1,6 +1,5 @@
 """What the single-writer policy remembers about a client before its first write."""
 
-import contextlib
 import os
 import subprocess
 import time
@@ -10,13 +9,11 @@ import nbd
 import pytest
 
 from attachments import attach_export, get_token, run_on_host
-from clients import QemuClient, open_disk, run_qemu_io, start_waiting_write
-from harness import MIB, run_command, wait_until
+from clients import QemuClient, open_disk, run_qemu_io
+from harness import run_command, wait_until
 from library import Disk, LibraryError
 from test_monitoring import fetch_metrics, get_values
-from test_second_starts import INCOMING, REFUSAL, Vm, start_refused_vm
-
-AMBIGUOUS_SOURCE = "the source of this migration is ambiguous"
+from test_second_starts import REFUSAL, Vm, start_refused_vm
 
 
 @pytest.mark.parametrize("variant", ["first_sector", "qcow2_header"])
@@ -238,36 +235,6 @@ def test_writer_is_protected_until_its_last_connection_closes(host, disk):
         idle_connection.pwrite(b"more", 0)
 
 
-@pytest.mark.parametrize("is_whole_disk", [False, True])
-def test_destination_may_replace_a_flash_device_that_it_has_read(shared_cluster, is_whole_disk):
-    """These are the requests of QEMU's pflash device at its start and after a migration."""
-    disk = shared_cluster.create_disk(size=2 * MIB)
-    hosts = shared_cluster.hosts
-    with Vm(hosts[0], disk) as source, Vm(hosts[1], disk, *INCOMING) as destination:
-        assert destination.run_request("read 0 2M")
-        assert source.run_request("write -P 1 4k 512")
-        assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
-        source.kill_process()
-        size = "2M" if is_whole_disk else "1M"
-        assert destination.run_request(f"write -P 2 0 {size}") == is_whole_disk
-    run_qemu_io(hosts[0], disk, f"read -P {2 if is_whole_disk else 1} 4k 512")
-
-
-@pytest.mark.parametrize("offset", ["0", "32M"])
-def test_destination_may_replace_a_flash_device_in_several_requests(unstarted_cluster, offset):
-    """QEMU splits the rewrite of the 64 MiB of an AArch64 flash device."""
-    cluster = unstarted_cluster
-    cluster.start_cluster(store_size="256M")
-    disk, hosts = cluster.create_disk(), cluster.hosts
-    with Vm(hosts[0], disk) as source, Vm(hosts[1], disk, *INCOMING) as destination:
-        assert destination.run_request("read 0 64M")
-        assert source.run_request("write -P 1 4k 512")
-        assert source.migrate_to(destination, cluster.scratch_directory / "migration.sock")
-        source.kill_process()
-        length = "64M" if offset == "0" else "32M"
-        assert destination.run_request(f"write -P 2 {offset} {length}") == (offset == "0")
-
-
 def test_stale_client_is_granted_no_lock(host, disk):
     with Disk(host, disk) as older:
         run_qemu_io(host, disk, "write 0 512")
@@ -276,162 +243,6 @@ def test_stale_client_is_granted_no_lock(host, disk):
             handle.pwrite(b"data", 0)
         with pytest.raises(LibraryError, match="STALE"):
             older.acquire_lock(0, 1)
-
-
-@pytest.mark.parametrize("source_index", [0, 1])
-def test_migration_keeps_the_protection_against_a_second_start(shared_cluster, disk, source_index):
-    hosts = shared_cluster.hosts
-    with contextlib.ExitStack() as stack:
-        vms = [stack.enter_context(Vm(host, disk)) for host in hosts[:2]]
-        destination = stack.enter_context(Vm(hosts[2], disk, *INCOMING))
-        source = vms.pop(source_index)
-        assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
-        source.process.kill()
-        source.process.wait()
-        run_qemu_io(hosts[0], disk, "read 0 512")  # Its open waits for the source's close.
-        assert vms[0].run_request("write -f -P 1 4k 4k")
-        assert not destination.run_request("write -f -P 2 4k 4k")
-
-
-def test_migration_keeps_the_protection_against_an_older_program(shared_cluster, disk):
-    hosts = shared_cluster.hosts
-    with open_disk(hosts[0], disk) as older, Vm(hosts[1], disk) as source:
-        assert source.run_request("read 4k 4k")
-        with Vm(hosts[2], disk, *INCOMING) as destination:
-            assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
-            older.pwrite(b"data", 4096, nbd.CMD_FLAG_FUA)
-            assert not destination.run_request("write -f -P 2 4k 4k")
-        assert older.pread(4, 4096) == b"data"
-
-
-@pytest.mark.parametrize("writer", ["none", "source", "older_application", "newer_application"])
-def test_destination_among_several_clients_is_stale_after_any_write(shared_cluster, disk, writer):
-    hosts = shared_cluster.hosts
-    with Disk(hosts[2], disk) as older, Vm(hosts[0], disk) as source:
-        # This process is another client on each host.
-        with Disk(hosts[1], disk) as newer, Vm(hosts[1], disk, *INCOMING) as destination:
-            if writer == "source":
-                assert source.run_request("write -f -P 1 4k 4k")
-            assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
-            source.kill_process()
-            if writer.endswith("application"):
-                with older if writer == "older_application" else newer as application:
-                    application.write_bytes(4096, b"data")
-            assert destination.run_request("write -f -P 2 4k 4k") == (writer == "none")
-
-
-@pytest.mark.parametrize("has_second_written", [False, True])
-def test_migration_of_a_writer_keeps_the_protection(shared_cluster, disk, has_second_written):
-    hosts = shared_cluster.hosts
-    with Vm(hosts[0], disk) as source:
-        assert source.run_request("write -f -P 1 4k 4k")
-        with open_disk(hosts[1], disk) as second, Vm(hosts[2], disk, *INCOMING) as destination:
-            # After this read barrier, the source needs a new permission to write.
-            if not has_second_written:
-                second.pread(2 * MIB, 0)
-            assert source.run_request("write -f -P 1 4k 4k")
-            assert source.migrate_to(destination, shared_cluster.scratch_directory / f"{disk}.sock")
-            source.kill_process()
-            if has_second_written:
-                second.pwrite(b"data", 4096, nbd.CMD_FLAG_FUA)
-                second.shutdown()
-            assert destination.run_request("write -f -P 2 4k 4k") != has_second_written
-
-
-def test_migration_keeps_the_protection_against_a_vm_that_has_migrated(shared_cluster, disk):
-    hosts, directory = shared_cluster.hosts, shared_cluster.scratch_directory
-    with Vm(hosts[0], disk) as source, Vm(hosts[1], disk, *INCOMING) as second:
-        with Vm(hosts[2], shared_cluster.create_disk()) as predecessor:
-            assert predecessor.migrate_to(second, directory / f"{disk}-1.sock")
-        assert source.run_request("write -f -P 1 4k 4k")
-        assert AMBIGUOUS_SOURCE in start_refused_vm(hosts[2], disk, *INCOMING)
-        write = start_waiting_write(hosts[1], second.run_request, "write -f -P 2 4k 4k")
-        assert source.run_request("write -f -P 3 4k 4k")
-        assert not write.result()
-
-
-def test_migration_through_a_file_keeps_the_protection(shared_cluster, disk):
-    """The hosts get the requests of two chained migrations, but the second VM is another guest."""
-    cluster, hosts = shared_cluster, shared_cluster.hosts
-    path = cluster.scratch_directory / f"{disk}.state"
-
-    def wait_for_status(vm, status):
-        wait_until(lambda: vm.get_status() == status, f"the VM is {status}")
-
-    with Vm(hosts[0], disk) as source:
-        with Vm(hosts[1], disk, *INCOMING) as second:
-            with Vm(hosts[2], cluster.create_disk()) as predecessor:
-                assert predecessor.migrate_to(second, path.with_suffix(".sock"))
-            source.run_monitor_command("migrate", {"uri": f"exec:cat >{path}"})
-            wait_for_status(source, "postmigrate")
-            with Vm(hosts[0], disk, *INCOMING) as destination:
-                assert second.run_request("write -f -P 2 4k 4k")
-                destination.run_monitor_command("migrate-incoming", {"uri": f"exec:cat {path}"})
-                wait_for_status(destination, "running")
-                assert not destination.run_request("write -f -P 3 4k 4k")
-    run_qemu_io(hosts[0], disk, "read -P 2 4k 4k")
-
-
-@pytest.mark.parametrize("remedy", ["exit", "write"])
-def test_destination_is_refused_while_the_previous_source_is_the_writer(
-    shared_cluster, disk, remedy
-):
-    hosts, directory = shared_cluster.hosts, shared_cluster.scratch_directory
-    with Vm(hosts[0], disk) as first, Vm(hosts[1], disk, *INCOMING) as second:
-        assert first.run_request("write -f -P 1 4k 4k")
-        assert first.migrate_to(second, directory / f"{disk}-1.sock")
-        assert AMBIGUOUS_SOURCE in start_refused_vm(hosts[0], disk, *INCOMING)
-        if remedy == "exit":
-            first.kill_process()
-        else:
-            write = start_waiting_write(hosts[1], second.run_request, "write 0 4k")
-            first.kill_process()
-            assert write.result()
-        with Vm(hosts[0], disk, *INCOMING) as third:
-            assert second.run_request("write -f -P 2 4k 4k")
-            assert second.migrate_to(third, directory / f"{disk}-2.sock")
-            second.kill_process()
-            assert third.run_request("read -P 2 4k 4k") and third.run_request("write 4k 4k")
-
-
-def test_first_write_of_the_source_may_coincide_with_the_open_of_its_destination(shared_cluster):
-    hosts = shared_cluster.hosts
-    with Vm(hosts[2], shared_cluster.create_disk(is_shared=True), *INCOMING) as destination:
-        with ThreadPoolExecutor() as executor:
-            for index in range(40):
-                disk = shared_cluster.create_disk()
-                with open_disk(hosts[0], disk) as earlier_writer:
-                    earlier_writer.pwrite(b"old", 0)
-                server = {"type": "unix", "path": str(hosts[2].socket_path)}
-                node = {"driver": "nbd", "server": server, "export": disk, "node-name": f"n{index}"}
-                with open_disk(hosts[1], disk) as source:
-                    opening = executor.submit(destination.run_monitor_command, "blockdev-add", node)
-                    time.sleep(index * 0.0001)
-                    source.pwrite(b"new", 0)
-                    opening.result()
-                assert destination.run_request("read 0 4k", node["node-name"]), disk
-
-
-def test_vm_with_outdated_reads_cannot_migrate(shared_cluster, disk):
-    """The disk is attached to a second VM, which has once received a migration."""
-    hosts, directory = shared_cluster.hosts, shared_cluster.scratch_directory
-    with Vm(hosts[0], disk) as writer, Vm(hosts[1], disk, *INCOMING) as second:
-        with Vm(hosts[2], shared_cluster.create_disk()) as predecessor:
-            assert predecessor.migrate_to(second, directory / f"{disk}-1.sock")
-        assert second.run_request("read 4k 4k")
-        with Vm(hosts[2], disk, *INCOMING) as destination:
-            assert writer.run_request("write -f -P 1 4k 4k")
-            assert not second.migrate_to(destination, directory / f"{disk}-2.sock")
-        assert writer.run_request("write -f -P 2 4k 4k")
-
-
-def test_stale_vm_is_no_source_of_a_migration(shared_cluster, disk):
-    """K419: if its disk were read-only, nothing else would fail the migration."""
-    hosts = shared_cluster.hosts
-    with Vm(hosts[0], disk) as stale:
-        run_qemu_io(hosts[1], disk, "write -P 1 4k 4k")
-        assert not stale.run_request("read 4k 4k")
-        assert "no source of a migration" in start_refused_vm(hosts[1], disk, *INCOMING)
 
 
 def test_reads_after_an_export_do_not_wait_for_a_paused_shared_writer(cluster):

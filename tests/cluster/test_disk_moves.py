@@ -280,7 +280,6 @@ def test_stale_plain_client_stays_stale(cluster):
         move_disk(cluster, 1)
         assert_refused_after_reconnect(client, host)
     verify_disk(host, "vm", b"\1" * 4096)
-    assert "stale" in run_refused(host, "attach", "--from", "plain", "vm")
 
 
 def test_stale_plain_client_is_refused_after_its_host_has_lost_the_registry(cluster):

@@ -1,24 +1,16 @@
-"""A successor tells the crash of a plain or shared source from its clean end."""
+"""A successor tells the crash of its source from its clean end."""
 
 import nbd
 import pytest
 
 from attachments import attach_disks, get_states, run_on_host, run_refused
-from clients import (
-    COMMAND_WRITE,
-    REPLY_ACK,
-    QemuClient,
-    RawClient,
-    connect_handle,
-    open_disk,
-    run_qemu_io,
-)
+from clients import COMMAND_WRITE, REPLY_ACK, RawClient, connect_handle, run_qemu_io
 from harness import wait_until
 
 DATA = b"\1" * 4096
 MAX_SHARED_MIGRATION_COUNT = 12
 
-for_each_policy = pytest.mark.parametrize("is_shared", [False, True], ids=["plain", "shared"])
+for_each_policy = pytest.mark.parametrize("is_shared", [False, True], ids=["owner", "shared"])
 
 
 @pytest.fixture
@@ -30,8 +22,6 @@ def cluster(unstarted_cluster):
 def create_source(cluster, is_shared):
     """Returns a new disk, its export on the first host, and the argument of --from."""
     disk = cluster.create_disk(is_shared=is_shared)
-    if not is_shared:
-        return disk, disk, "plain"
     token = attach_disks(cluster.hosts[0], disk)
     return disk, f"/{token}/{disk}", token
 
@@ -75,8 +65,7 @@ def test_successor_continues_after_the_clean_end_of_its_source(cluster, is_share
         host.stop_process()
     else:
         source.shutdown()
-        if is_shared:
-            run_on_host(host, "detach", old)
+        run_on_host(host, "detach", old)
     if ending == "exit_and_crash":
         host.kill_process()
     other_host.restart_process()
@@ -95,21 +84,6 @@ def test_crash_after_clean_restarts_makes_the_successor_stale(cluster, is_shared
     source.pwrite(b"lost", 0)
     host.kill_process()
     assert "may have lost writes" in run_refused(other_host, "handover", new)
-
-
-def test_lost_write_of_a_plain_source_prevents_a_restore_and_a_migration(cluster):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk()
-    source = connect_handle(host, disk)
-    source.pwrite(DATA, 0)
-    new = attach_disks(other_host, "--from", "plain", disk)
-    with open_disk(host, disk) as second_connection:
-        second_connection.pwrite(DATA, 4096)
-    source.pwrite(b"lost", 0)
-    host.kill_process()
-    host.start_process()
-    run_on_host(other_host, "detach", new)
-    assert "may not match" in run_refused(other_host, "attach", "--after", new, disk)
-    assert "finds no source" in run_refused(other_host, "attach", "--from", "plain", disk)
 
 
 def test_second_attach_of_a_token_does_not_replace_its_crashed_source(cluster):
@@ -142,69 +116,3 @@ def test_migrations_of_a_shared_disk_are_limited_to_live_ones(cluster):
     assert "without a handover" in run_refused(host, "attach", "--from", old, disk)
     other_host.kill_process()
     run_on_host(host, "handover", attach_disks(host, "--from", old, disk))
-
-
-@pytest.mark.parametrize("trigger", ["handover", "write", "migration", "trust"])
-def test_successor_is_stale_after_a_shared_disks_plain_source_has_lost_a_write(cluster, trigger):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
-    source = connect_handle(host, disk)
-    new = attach_disks(other_host, "--from", "plain", disk)
-    host.restart_process()
-    source = connect_handle(host, disk)
-    source.pwrite(b"lost", 0)
-    host.kill_process()
-    if trigger == "write":
-        with pytest.raises(nbd.Error):
-            connect_handle(other_host, f"/{new}/{disk}").pwrite(DATA, 4096)
-    elif trigger == "migration":
-        assert "live owner" in run_refused(other_host, "attach", "--from", new, disk)
-    elif trigger == "trust":
-        attach_disks(other_host, "--from", "plain", "--trust-source", disk)
-    assert "may have lost writes" in run_refused(other_host, "handover", new)
-
-
-@pytest.mark.parametrize("ending", ["none", "exit", "stop"])
-def test_handover_commits_the_writes_of_a_shared_disks_plain_source(cluster, ending):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=True)
-    source = connect_handle(host, disk)
-    new = attach_disks(other_host, "--from", "plain", disk)
-    source.pwrite(DATA, 0)
-    if ending == "exit":
-        source.shutdown()
-    elif ending == "stop":
-        host.stop_process()
-    run_on_host(other_host, "handover", new)
-    if ending != "stop":
-        host.kill_process()
-    run_qemu_io(other_host, f"/{new}/{disk}", "write 4k 4k", "read -P 1 0 4k")
-
-
-@pytest.mark.parametrize("is_shared", [False, True], ids=["single_writer", "shared"])
-@pytest.mark.parametrize("other_client", ["reader", "writer", "writer_on_the_same_host"])
-def test_other_client_does_not_pass_for_a_crashed_plain_source(cluster, is_shared, other_client):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk(is_shared=is_shared)
-    with QemuClient(host, disk, 1) as source:
-        assert source.run_request("write -P 2 0 4k")
-        host.kill_process()
-        host.start_process()
-        client = connect_handle(host if "same_host" in other_client else other_host, disk)
-        if other_client != "reader":
-            client.pwrite(DATA, 4096)
-        assert "--trust-source" in run_refused(other_host, "attach", "--from", "plain", disk)
-    # The confirmation outlasts its token, so that the libvirt hook can attach afterwards.
-    trusted = attach_disks(other_host, "--from", "plain", "--trust-source", disk)
-    run_on_host(other_host, "detach", trusted)
-    new = attach_disks(other_host, "--from", "plain", disk)
-    client.pwrite(DATA, 0)
-    run_qemu_io(other_host, f"/{new}/{disk}", "write 4k 4k", "read -P 1 0 4k")
-
-
-def test_other_client_does_not_pass_for_a_displaced_plain_source(cluster):
-    (host, other_host), disk = cluster.hosts, cluster.create_disk()
-    with QemuClient(host, disk, 1) as source:
-        assert source.run_request("write 0 4k")
-        run_on_host(host, "detach", attach_disks(host, "--force", disk))
-        with open_disk(host, disk) as client:
-            client.pwrite(DATA, 0)
-            assert "--trust-source" in run_refused(other_host, "attach", "--from", "plain", disk)
-    assert "requires" in run_refused(host, "attach", "--trust-source", disk)

@@ -1,4 +1,4 @@
-"""A client that cannot be a live migration does not displace a connected one."""
+"""A client of a plain name displaces no connected one, and receives no migration."""
 
 import contextlib
 import itertools
@@ -12,11 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from clients import is_request_successful, open_disk, run_qemu_io, start_waiting_write
+from attachments import attach_export, attach_successor
+from clients import is_request_successful, open_disk, run_qemu_io
 from harness import MIB, run_command, run_failing_command, wait_until
 
 INCOMING = ["-incoming", "defer"]
 REFUSAL = "the single-writer disk is in use on host-0"
+DESTINATION_REFUSAL = "a QEMU with -incoming needs the export /TOKEN/DISK"
 
 
 def make_vm_command(host, disk, *options):
@@ -84,7 +86,11 @@ class Vm(contextlib.AbstractContextManager):
 
 
 def start_refused_vm(host, disk, *options):
-    return run_failing_command(*make_vm_command(host, disk, *options))
+    """A QEMU that opens its disk quits at once, with status 0."""
+    command = make_vm_command(host, disk, *options, "-monitor", "stdio")
+    result = subprocess.run(command, input="quit\n", text=True, capture_output=True)
+    assert result.returncode != 0, "QEMU has opened the disk"
+    return result.stderr
 
 
 @pytest.fixture(params=[0, 1], ids=["same_host", "other_host"])
@@ -102,47 +108,34 @@ def test_second_start_fails_until_the_first_vm_exits(host, second_host, disk):
         assert second.run_request("read -P 2 4k 4k") and second.run_request("write 0 4k")
 
 
-def test_migrated_vm_is_protected_before_its_first_write(shared_cluster, host, second_host, disk):
-    with contextlib.ExitStack() as stack:
-        with Vm(host, disk) as source:
-            destination = stack.enter_context(Vm(second_host, disk, *INCOMING))
-            assert source.run_request("write -P 1 0 8k")
-            assert source.migrate_to(destination, shared_cluster.scratch_directory / disk)
-        with Vm(host, disk) as second:
-            assert not second.run_request("write -P 2 0 4k")
-        assert destination.run_request("read -P 1 0 8k") and destination.run_request("write 0 4k")
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("has_written", [False, True])
+def test_migration_to_a_plain_name_is_refused(
+    shared_cluster, host, second_host, is_shared, has_written
+):
+    """K31, K419, K780."""
+    disk = shared_cluster.create_disk(is_shared=is_shared)
+    with Vm(host, disk) as source:
+        assert not has_written or source.run_request("write -P 0 0 4k")
+        assert DESTINATION_REFUSAL in start_refused_vm(second_host, disk, *INCOMING)
+        assert source.run_request("read -P 0 0 4k") and source.run_request("write 0 4k")
 
 
-def test_destination_writes_once_its_source_has_exited(shared_cluster, host, second_host, disk):
+def test_refused_destination_leaves_the_client_of_a_stopped_host_valid(cluster):
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
     with Vm(host, disk) as source:
         assert source.run_request("write -P 1 0 4k")
-        with Vm(second_host, disk, *INCOMING) as destination:
-            assert source.migrate_to(destination, shared_cluster.scratch_directory / disk)
-            write = start_waiting_write(second_host, destination.run_request, "write -P 2 0 4k")
-            assert source.run_request("read -P 1 0 4k")
-            source.kill_process()
-            assert write.result()
-    with Vm(host, disk) as restarted:
-        assert restarted.run_request("read -P 2 0 4k") and restarted.run_request("write 0 4k")
-
-
-def test_destination_cannot_write_beside_its_resumed_source(shared_cluster, host, disk):
-    """K31."""
-    with Vm(host, disk) as source, Vm(shared_cluster.hosts[1], disk, *INCOMING) as destination:
-        assert source.migrate_to(destination, shared_cluster.scratch_directory / disk)
-        source.resume_after_migration()
-        assert source.run_request("write -f -P 1 4k 4k")
-        write = start_waiting_write(shared_cluster.hosts[1], destination.run_request, "write 4k 4k")
-        assert source.run_request("write 0 4k")
-        assert not write.result()
-    run_qemu_io(host, disk, "read -P 1 4k 4k")
+        host.stop_process()
+        assert DESTINATION_REFUSAL in start_refused_vm(other_host, disk, *INCOMING)
+        host.start_process()
+        assert source.run_request("read -P 1 0 4k") and source.run_request("write 0 4k")
 
 
 def test_restore_through_a_plain_name_is_refused(host, second_host, disk):
     """K31: the host cannot know whether the disk was written after the VM was saved."""
     with Vm(host, disk) as original:
         assert original.run_request("write -f -P 2 4k 4k")
-    assert "fencevol attach" in start_refused_vm(second_host, disk, *INCOMING)
+    assert DESTINATION_REFUSAL in start_refused_vm(second_host, disk, *INCOMING)
 
 
 @pytest.mark.parametrize("has_written", [False, True])
@@ -168,9 +161,8 @@ def test_vms_share_a_disk_until_one_of_them_writes(host, second_host, disk):
         assert not second.run_request("read 4k 4k")
 
 
-@pytest.mark.parametrize("options", [[], INCOMING], ids=["booted", "incoming"])
-def test_vm_that_has_only_read_is_stale_after_a_takeover(host, second_host, disk, options):
-    with Vm(host, disk), Vm(host, disk, *options) as vm:
+def test_vm_that_has_only_read_is_stale_after_a_takeover(host, second_host, disk):
+    with Vm(host, disk), Vm(host, disk) as vm:
         assert vm.run_request("read -P 0 4k 4k")
         run_qemu_io(second_host, disk, "write -P 1 4k 4k")
         assert not vm.run_request("read 4k 4k")
@@ -216,7 +208,9 @@ def test_vm_restarts_elsewhere_after_a_host_failure(cluster, failure):
 @pytest.mark.parametrize("state", ["unflushed", "flushed", "paused"])
 def test_stale_vm_cannot_migrate_to_a_new_process(cluster, state):
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
-    with Vm(host, disk) as source, Vm(other_host, disk, *INCOMING) as destination:
+    export = attach_export(host, disk)
+    successor_export = attach_successor(other_host, export)
+    with Vm(host, export) as source, Vm(other_host, successor_export, *INCOMING) as destination:
         assert source.run_request("write 4k 4k")
         # `stop` flushes the disk.
         for command in {"unflushed": [], "flushed": ["stop", "cont"], "paused": ["stop"]}[state]:
@@ -294,27 +288,17 @@ def test_copy_of_a_busy_disk_needs_force_share(shared_cluster, host, disk, tmp_p
 ])
 def test_second_start_of_a_vm_named_incoming_is_refused(shared_cluster, options):
     (host, other_host), disk = shared_cluster.hosts[:2], shared_cluster.create_disk()
-    command = make_vm_command(other_host, disk, *options, "-monitor", "stdio")
     with Vm(host, disk) as first:
         assert first.run_request("write -f -P 1 4k 4k")
-        result = subprocess.run(command, input="quit\n", text=True, capture_output=True)
-        assert REFUSAL in result.stderr
+        assert REFUSAL in start_refused_vm(other_host, disk, *options)
 
 
 @pytest.mark.parametrize("incoming_index", [254, 255, 256, 300])
-def test_destination_with_a_long_command_line_is_admitted(shared_cluster, incoming_index):
-    (host, other_host), disk = shared_cluster.hosts[:2], shared_cluster.create_disk()
-    padding = ["-nodefaults"] * (incoming_index - len(make_vm_command(host, disk, "-qmp", "stdio")))
-    with Vm(host, disk) as source:
-        assert source.run_request("write -f -P 1 4k 4k")
-        with Vm(other_host, disk, *padding, *INCOMING, "-S") as destination:
-            assert destination.get_status() == "inmigrate"
+def test_destination_with_a_long_command_line_is_refused(host, disk, incoming_index):
+    padding = ["-nodefaults"] * (incoming_index - len(make_vm_command(host, disk)))
+    assert DESTINATION_REFUSAL in start_refused_vm(host, disk, *padding, *INCOMING, "-S")
 
 
-def test_destination_named_incoming_is_admitted(shared_cluster):
-    (host, other_host), disk = shared_cluster.hosts[:2], shared_cluster.create_disk()
+def test_destination_named_incoming_is_refused(host, disk):
     options = ["-name", "-incoming", *["-name", "vm"] * 3000, "-name", "-name", *INCOMING]
-    with Vm(host, disk) as source:
-        assert source.run_request("write -f -P 1 4k 4k")
-        with Vm(other_host, disk, *options) as destination:
-            assert destination.get_status() == "inmigrate"
+    assert DESTINATION_REFUSAL in start_refused_vm(host, disk, *options)

@@ -6,7 +6,7 @@ import threading
 import nbd
 import pytest
 
-from attachments import attach_export, get_token, run_on_host
+from attachments import attach_export, attach_successor, get_token, hand_over_export, run_on_host
 from clients import QemuClient, open_disk, run_qemu_io, start_waiting_write
 from harness import KIB, wait_until
 from library import Disk, LibraryError
@@ -48,13 +48,15 @@ def test_set_changes_several_disks_and_stops_at_an_error(shared_cluster):
 def test_migration_moves_the_writer_and_the_source_stays_stale(cluster):
     disk = create_single_writer_disk(cluster, "vm")
     source_host, destination_host = cluster.hosts
-    with QemuClient(source_host, disk, 1) as source:
+    source_export = attach_export(source_host, disk)
+    with QemuClient(source_host, source_export, 1) as source:
         assert source.run_request("write -P 1 0 4k")
         with QemuClient(destination_host, disk, 1) as failed_destination:
             assert failed_destination.run_request("read -P 1 0 4k")
-        export = attach_export(destination_host, disk, "--from", "plain")
+        export = attach_successor(destination_host, source_export)
         with QemuClient(destination_host, export, 1) as destination:
             assert source.run_request("write -P 2 1M 4k")
+            hand_over_export(destination_host, export)
             assert destination.run_request("write -P 3 0 4k")
             assert not source.run_request("write -P 4 0 4k")
             assert get_disk_info(cluster, disk)["last_writer_host"] == destination_host.name
@@ -136,7 +138,7 @@ def test_no_write_of_a_busy_writer_lands_after_the_takeover(shared_cluster):
         thread = threading.Thread(target=write_until_error, args=[older], daemon=True)
         thread.start()
         wait_until(lambda: len(completed_sequences) > 100, "the older client writes")
-        export = attach_export(shared_cluster.hosts[1], disk, "--from", "plain")
+        export = attach_export(shared_cluster.hosts[1], disk, "--force")
         with open_disk(shared_cluster.hosts[1], export) as newer:
             newer.pwrite(b"newer", 0)
             at_takeover = int.from_bytes(newer.pread(8, BLOCK_SIZE), "little")

@@ -187,7 +187,7 @@ class GuestGroup:
     def assert_start_is_refused(self, initramfs: Path, options: Sequence[str]) -> None:
         machine = ["-nodefaults", "-display", "none", "-kernel", str(KERNEL_PATH)]
         message = run_failing_command(self.program, *machine, "-initrd", initramfs, *options)
-        assert "the single-writer disk is in use" in message, message
+        assert "disk is in use" in message, message
 
 
 class FileLoad:

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from attachments import attach_export
+from attachments import attach_export, attach_successor, get_token, hand_over_export, run_on_host
 from backups import copy_through_pipe, run_manual_step
 from guest import GUEST_TIMEOUT, FileLoad, get_disk_options
 from harness import GIB, run_command, wait_until
@@ -76,15 +76,20 @@ def test_guest_survives_migrations_failovers_and_host_restarts(cluster, guests, 
     # Every third migration stays on its host.
     hosts = itertools.cycle([*cluster.hosts[:2], cluster.hosts[1]])
     host = next(hosts)
-    load = start_load(guests.boot_guest(initramfs, get_disk_options(host, disk)))
+    export = attach_export(host, disk)
+    load = start_load(guests.boot_guest(initramfs, get_disk_options(host, export)))
 
     def migrate_guest():
-        nonlocal host
-        host, source = next(hosts), load.guest
-        options = [*get_disk_options(host, disk), "-incoming", "defer"]
+        nonlocal host, export
+        source, source_host, source_token = load.guest, host, get_token(export)
+        host = next(hosts)
+        export = attach_successor(host, export)
+        options = [*get_disk_options(host, export), "-incoming", "defer"]
         load.guest = guests.start_guest(initramfs, options)
         source.migrate_to(load.guest)
+        hand_over_export(host, export)
         source.kill_process()
+        run_on_host(source_host, "detach", source_token)
         load.wait_for_progress()
 
     for target in cluster.targets:
@@ -106,6 +111,7 @@ def test_guest_survives_migrations_failovers_and_host_restarts(cluster, guests, 
     load.verify_files(load.guest)
     load.guest.run_command("umount /mnt")
     assert [guest.log_path.name for guest in guests.guests if "error" in guest.read_log()] == []
+    run_on_host(host, "detach", get_token(export))
     check_file_system(cluster, disk)
 
 
@@ -202,7 +208,7 @@ def verify_files_after_restart(cluster, guests, initramfs, disk, load):
     check_file_system(cluster, disk)
 
 
-def test_second_start_fails_and_migration_succeeds(cluster, guests, initramfs, disk, second_host):
+def test_second_start_fails(cluster, guests, initramfs, disk, second_host):
     source = guests.boot_guest(initramfs, get_disk_options(cluster.hosts[0], disk))
     load, options = start_load(source), get_disk_options(second_host, disk)
     guests.assert_start_is_refused(initramfs, options)
@@ -213,19 +219,7 @@ def test_second_start_fails_and_migration_succeeds(cluster, guests, initramfs, d
     load.stop_process()
     source.run_command("mount -o remount,ro /mnt")
     guests.assert_start_is_refused(initramfs, options)
-
-    cancelled = guests.start_guest(initramfs, [*options, "-incoming", "defer"])
-    source.start_migration(cancelled, bandwidth=1 << 20)
-    source.cancel_migration()
-    guests.assert_start_is_refused(initramfs, options)
-    load.guest = guests.start_guest(initramfs, [*options, "-incoming", "defer"])
-    source.migrate_to(load.guest)
-    source.kill_process()
-
-    # No connected client has written, so only the second guest's first write shows the conflict.
-    second_guest = guests.boot_guest(initramfs, get_disk_options(cluster.hosts[0], disk))
-    assert_cannot_write(second_guest)
-    load.guest.run_command("mount -o remount,rw /mnt && touch /mnt/file && sync /mnt/file")
+    source.run_command("mount -o remount,rw /mnt && touch /mnt/file && sync /mnt/file")
     verify_files_after_restart(cluster, guests, initramfs, disk, load)
 
 

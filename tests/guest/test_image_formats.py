@@ -2,6 +2,7 @@
 
 import pytest
 
+from attachments import attach_export, attach_successor, hand_over_export
 from guest import get_nbd_options
 from harness import run_command
 from image import build_initramfs, upload_image
@@ -43,20 +44,19 @@ def test_source_writes_after_the_destination_has_started(
     cluster, guests, directory, image_format, destination_index
 ):
     create_image_disk(cluster, "vm", image_format)
-
-    def get_options(host):
-        return get_format_options(host, "vm", image_format)
-
+    old_host, new_host = cluster.hosts[0], cluster.hosts[destination_index]
     initramfs = build_initramfs(directory / "initramfs", [])
-    source = guests.boot_guest(initramfs, get_options(cluster.hosts[0]))
-    destination = guests.start_guest(
-        initramfs, [*get_options(cluster.hosts[destination_index]), "-incoming", "defer"]
-    )
+    old_export = attach_export(old_host, "vm")
+    source = guests.boot_guest(initramfs, get_format_options(old_host, old_export, image_format))
+    new_export = attach_successor(new_host, old_export)
+    options = [*get_format_options(new_host, new_export, image_format), "-incoming", "defer"]
+    destination = guests.start_guest(initramfs, options)
     source.run_command(
         "dd if=/dev/urandom of=/dev/vda count=1024 conv=fsync"
         " && dd if=/dev/vda of=/tmp/expected bs=4096 count=256"
     )
-    guests.assert_start_is_refused(initramfs, get_options(cluster.hosts[destination_index]))
+    guests.assert_start_is_refused(initramfs, get_format_options(new_host, "vm", image_format))
     source.migrate_to(destination)
+    hand_over_export(new_host, new_export)
     source.kill_process()
     destination.run_command(DESTINATION_COMMAND)

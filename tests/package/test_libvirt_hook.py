@@ -77,8 +77,12 @@ def get_guest_counter(daemon, name=NAME):
 
 
 def wait_for_writes(daemon, name=NAME):
-    """Returns a counter value that the guest has written. A failed write would pause it."""
     daemon.wait_for_stored_token(name)
+    return wait_for_guest_writes(daemon, name)
+
+
+def wait_for_guest_writes(daemon, name=NAME):
+    """Returns a counter value that the guest has written. A failed write would pause it."""
     counter = get_guest_counter(daemon, name) + 2
     wait_until(lambda: get_guest_counter(daemon, name) > counter, "the guest writes", GUEST_TIMEOUT)
     return counter
@@ -138,27 +142,62 @@ def test_domain_behind_socat_is_refused(cluster, prefix, domain):
         assert not list_attachments(daemon)
 
 
-def test_guest_migrates_with_flash_read_only_and_shared_disks(cluster, daemons, domain):
+def test_guest_migrates_with_read_only_and_shared_disks(cluster, daemons, domain):
     create_boot_disk(cluster)
-    flash_disk = cluster.create_disk(128 * KIB)
-    loader = "<loader readonly='yes' type='pflash'>/usr/share/seabios/bios-256k.bin</loader>"
-    source = f"<source protocol='nbd' name='/{NAME}/{flash_disk}'>{SOCKET_ELEMENT}</source>"
-    for element in (loader, f"<nvram type='network'>{source}</nvram>"):
-        domain.find("os").append(ElementTree.fromstring(element))
     template = cluster.create_disk()
     add_disk(domain, template, "vdb", "<readonly/>")
     add_disk(domain, cluster.create_disk(is_shared=True), "vdc", "<shareable/>")
     first, second = daemons
     start_domain(first, domain)
-    # QEMU rewrites the whole flash device from the guest's memory after each migration.
     migrate_domain(first, second)
     migrate_domain(second, first)
     states = sorted(attachment["state"] for attachment in list_attachments(first))
-    assert states == ["owner", "owner", "read_only", "shared"]
+    assert states == ["owner", "read_only", "shared"]
     run_failing_command("nbdcopy", cluster.config_path, second.host.get_uri(template))
-    run_monitor_command(first, 'qemu-io libvirt-pflash1-format "write -P 7 0 512"')
-    first.run_virsh("destroy", NAME)
-    run_command("qemu-io", "-f", "raw", "-c", "read -P 7 0 512", second.host.get_uri(flash_disk))
+
+
+@pytest.mark.parametrize("prefix_of_export", ["", f"/{NAME}/"], ids=["plain", "alias"])
+def test_nvram_on_a_disk_is_refused(cluster, daemons, domain, prefix_of_export):
+    """K936."""
+    create_boot_disk(cluster)
+    export = prefix_of_export + cluster.create_disk(128 * KIB)
+    loader = "<loader readonly='yes' type='pflash'>/usr/share/seabios/bios-256k.bin</loader>"
+    source = f"<source protocol='nbd' name='{export}'>{SOCKET_ELEMENT}</source>"
+    for element in (loader, f"<nvram type='network'>{source}</nvram>"):
+        domain.find("os").append(ElementTree.fromstring(element))
+    daemon = daemons[0]
+    assert "disk export" in daemon.run_failing_virsh("create", write_domain(daemon, domain))
+    assert not list_attachments(daemon)
+
+
+def test_disk_name_is_not_an_option(cluster, daemons, domain):
+    """K963."""
+    create_boot_disk(cluster)
+    first, second = daemons
+    start_domain(first, domain)
+    add_disk(domain, "--force", "vdb")
+    assert "fencevol hook" in second.run_failing_virsh("create", write_domain(second, domain))
+    assert [attachment["state"] for attachment in list_attachments(first)] == ["owner"]
+
+
+@pytest.mark.parametrize("state", ["running", "stopped", "stopped_with_a_plain_name"])
+def test_start_after_an_offline_migration_is_an_ordinary_one(cluster, daemons, domain, state):
+    """K932."""
+    create_boot_disk(cluster)
+    if state == "stopped_with_a_plain_name":
+        domain.find("devices/disk/source").set("name", NAME)
+    first, second = daemons
+    first.run_virsh("define", write_domain(first, domain))
+    if state == "running":
+        first.run_virsh("start", NAME)
+        wait_for_writes(first)
+    first.run_virsh("migrate", "--offline", "--persistent", NAME, second.uri)
+    if state == "running":
+        assert "the disk is in use" in second.run_failing_virsh("start", NAME)
+        wait_for_writes(first)
+        first.run_virsh("destroy", NAME)
+    second.run_virsh("start", NAME)
+    wait_for_guest_writes(second)
 
 
 def test_second_start_is_refused_before_qemu_runs(cluster, daemons, domain):
@@ -223,15 +262,17 @@ def test_disk_with_the_token_in_its_export_name_is_attached(cluster, daemons, do
     assert states == {NAME: True, disk_name: True}
 
 
-def test_migration_moves_a_plain_name_onto_a_token(cluster, daemons, domain):
+def test_domain_with_a_plain_name_starts_but_does_not_migrate(cluster, daemons, domain):
+    """K31."""
     create_boot_disk(cluster)
     domain.find("devices/disk/source").set("name", NAME)
     first, second = daemons
-    start_domain(first, domain)
-    assert not list_attachments(first)
-    migrate_domain(first, second)
-    assert [attachment["disk"] for attachment in list_attachments(second)] == [NAME]
-    migrate_domain(second, first)
+    first.run_virsh("create", write_domain(first, domain))
+    wait_for_guest_writes(first)
+    message = first.run_failing_virsh(*second.make_migration_arguments(NAME))
+    assert f"change that name to /{NAME}/{NAME}" in message
+    assert not list_attachments(first) and not list_attachments(second)
+    wait_for_guest_writes(first)
 
 
 def test_image_without_a_token_is_restored_only_by_the_manual(cluster, daemons, domain):
@@ -239,13 +280,16 @@ def test_image_without_a_token_is_restored_only_by_the_manual(cluster, daemons, 
     domain.find("devices/disk/source").set("name", NAME)
     daemon = daemons[0]
     image_path = cluster.scratch_directory / "saved"
-    start_domain(daemon, domain)
+    daemon.run_virsh("create", write_domain(daemon, domain))
+    wait_for_guest_writes(daemon)
     daemon.run_virsh("save", NAME, image_path)
-    assert "has no token" in daemon.run_failing_virsh("restore", image_path)
     saved_domain = ElementTree.fromstring(daemon.run_virsh("save-image-dumpxml", image_path))
-    saved_domain.remove(saved_domain.find("metadata"))
+    assert saved_domain.find("metadata") is None  # K935: as in an image that predates the hook.
+    assert "has no token" in daemon.run_failing_virsh("restore", image_path)
+    token = cluster.run_cli("attach", "--host", daemon.host.name, NAME).strip()
+    saved_domain.find("devices/disk/source").set("name", f"/{token}/{NAME}")
     daemon.run_virsh("restore", image_path, "--xml", write_domain(daemon, saved_domain))
-    wait_for_writes(daemon)
+    wait_for_guest_writes(daemon)
 
 
 def test_names_and_foreign_metadata_survive_a_persistent_migration(cluster, daemons, domain):
@@ -259,10 +303,6 @@ def test_names_and_foreign_metadata_survive_a_persistent_migration(cluster, daem
     migrate_domain(first, second, "--persistent", name=name)
     assert ">a&amp;b</panel:owner>" in second.run_virsh("dumpxml", name)
     assert "a&amp;b" in second.run_virsh("metadata", name, "urn:panel")
-    wait_until(
-        lambda: "urn:fencevol" not in second.run_virsh("dumpxml", "--inactive", name),
-        "the definition has no token",
-    )
     second.run_virsh("destroy", name)
     second.run_virsh("start", name)
     wait_for_writes(second, name)

@@ -24,17 +24,11 @@ Result<AttachRequest> make_request(const client::AttachmentClient& host,
   if (options.disk_names.empty() && !options.alias) {
     return make_error(ErrorCode::invalid_argument, "expected at least one DISK");
   }
-  if (options.is_source_trusted && options.from != "plain") {
-    return make_error(ErrorCode::invalid_argument, "--trust-source requires `--from plain`");
-  }
   AttachRequest request{.disk_names = options.disk_names,
                         .client = options.client.value_or(""),
                         .alias = options.alias.value_or("")};
   Result<ClientToken> predecessor = ClientToken{};
-  if (options.from == "plain") {
-    request.mode =
-        options.is_source_trusted ? AttachMode::from_trusted_plain : AttachMode::from_plain;
-  } else if (options.from) {
+  if (options.from) {
     request.mode = AttachMode::from_token;
     predecessor = find_predecessor(host, "--from", *options.from);
   } else if (options.after) {

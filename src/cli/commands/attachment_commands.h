@@ -13,7 +13,6 @@ struct AttachOptions {
   std::optional<std::string> alias;
   std::optional<std::string> from;
   std::optional<std::string> after;
-  bool is_source_trusted = false;
   bool is_forced = false;
   bool is_read_only = false;
 };

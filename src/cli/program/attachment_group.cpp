@@ -51,14 +51,11 @@ class AttachmentGroup final : public CommandGroup {
         ->excludes(add_text_option("--alias", options_.alias, "NAME",
                                    "A second name of the new token, on this host"));
     const std::array modes{
-        add_text_option("--from", options_.from, "TOKEN",
-                        "For a migration: the source's token, or `plain` if it has none"),
+        add_text_option("--from", options_.from, "TOKEN", "For a migration: the source's token"),
         add_text_option("--after", options_.after, "TOKEN",
                         "For a restore: the token of the VM that was saved"),
         attach.add_flag("--force", options_.is_forced, "Make the disks' other clients stale"),
         attach.add_flag("--read-only", options_.is_read_only, "Exclude writers, but not readers")};
-    attach.add_flag("--trust-source", options_.is_source_trusted,
-                    "With `--from plain`: confirm that no stale VM of the disks still runs");
     for (size_t index = 1; index < modes.size(); ++index) {
       for (CLI::Option* earlier_mode : std::span(modes).first(index)) {
         modes[index]->excludes(earlier_mode);

@@ -556,7 +556,7 @@ class DiskManagerImpl final : public DiskManager {
   DiskIo io_{store_, catalog_, map_};
   OpenDiskTable open_disks_{store_, io_};
   ClientSummaryStore summaries_{store_};
-  AttachmentClaims attachment_claims_{store_.get_context().loop, volume_, summaries_};
+  AttachmentClaims attachment_claims_{volume_, summaries_};
   WriterTable writers_{store_.get_context().loop, volume_,   catalog_, io_,
                        attachment_claims_,        summaries_};
   Cancellation cleanup_cancellation_;
@@ -568,11 +568,10 @@ class DiskManagerImpl final : public DiskManager {
   MetadataRepair repair_{store_,        catalog_,   reservations_, stamps_,
                          foreign_data_, summaries_, maintenance_,  writers_};
   RecoveryCleanup recovery_{volume_, reservations_, maintenance_};
-  MoveTable moves_{
-      {layer_context_, maintenance_, collector_, foreign_data_, summaries_, attachment_claims_},
-      [this](Task<Status> task, Callback<Status> done) {
-        start_request(std::move(task), std::move(done));
-      }};
+  MoveTable moves_{{layer_context_, maintenance_, collector_, foreign_data_, summaries_},
+                   [this](Task<Status> task, Callback<Status> done) {
+                     start_request(std::move(task), std::move(done));
+                   }};
   Inspection inspection_{store_.make_passive_store(), allocator_};
 
   std::optional<Status> open_status_;

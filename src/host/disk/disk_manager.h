@@ -90,8 +90,8 @@ struct WriterState {
   uint32_t is_superseded = 0;  // Every operation fails with ErrorCode::stale.
   ReadSet reads;               // Until `has_written`.
   uint64_t open_revision = 0;  // WriterRecord::revision at the first open; zero if it is unknown.
-  // For a migration's destination, the only client whose writes its guest can know of: the
-  // connected writer at its open, else the sole other client, else itself. Zero for other clients.
+  // Zero, unless release 0.3.0 has admitted the client as a migration's destination. It is then the
+  // only client whose writes the guest can know of.
   uint64_t source_open_number = 0;
 };
 
@@ -164,8 +164,6 @@ class DiskHandle {
   virtual bool is_unchanged_since(DiskRange /*range*/, const ContentMark& /*mark*/) {
     return false;
   }
-  // Call it before the first of the writes that replace the whole disk.
-  virtual void prepare_full_overwrite() {}
   // A write that waits for the disk's connected writer fails once `is_cancelled` returns true.
   virtual void set_wait_cancellation(Function<bool()> /*is_cancelled*/) {}
   // The release of any lock on this host calls `barrier`.

@@ -15,7 +15,6 @@
 #include "cluster/metadata_block.h"
 #include "cluster/metadata_mirror.h"
 #include "host/disk/attachment/attachment_record.h"
-#include "host/disk/attachment/plain_host_record.h"
 #include "host/disk/catalog/catalog_entry.h"
 #include "host/disk/disk_limits.h"
 #include "host/disk/disk_manager.h"
@@ -112,7 +111,8 @@ struct CatalogPage {
 struct WriterRecord {
   // Returns whether a newer client has written.
   bool supersedes(uint64_t client_open_number) const { return open_number > client_open_number; }
-  // Returns whether a third client has written since the open of a migration's destination.
+  // Returns whether a third client has written since the open of a migration's destination, which
+  // release 0.3.0 has admitted through a plain name.
   bool has_displaced_source(const WriterState& destination) const {
     return destination.source_open_number != 0 && destination.has_written == 0 &&
            open_number != destination.source_open_number &&
@@ -162,6 +162,22 @@ struct EarlyOpeners {
   HostId host{};  // If `count` is `one`.
 };
 
+// What release 0.3.0 stores about the hosts of plain clients, for its `attach --from plain`.
+struct PlainHostRecord {
+  static constexpr size_t max_entry_count = 64;
+  static constexpr size_t max_encoded_size =
+      max_entry_count * (sizeof(uint16_t) + sizeof(HostEpoch));
+
+  struct Entry {
+    uint16_t host_index = 0;
+    HostEpoch epoch{};
+  };
+
+  std::vector<Entry> entries;
+  bool has_stale_client = false;  // That release then refuses the command.
+  bool is_incomplete = false;
+};
+
 struct DiskHeader {
   // A VM that is started twice damages a shared disk, so the operator must ask for that policy.
   void apply_default_policy() {
@@ -188,6 +204,7 @@ struct DiskHeader {
       last_foreign_open = open_count;
     }
     ++open_count;
+    plain_hosts.has_stale_client = true;  // This release records no entries.
   }
 
   uint64_t id = 0;  // Of the slot's current or last disk.

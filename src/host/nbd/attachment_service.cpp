@@ -30,7 +30,7 @@ Status validate_alias(const std::string& alias) {
 Status validate_mode(const AttachRequest& request) {
   const bool needs_predecessor =
       request.mode == AttachMode::after || request.mode == AttachMode::from_token;
-  if (request.mode > AttachMode::read_only ||
+  if ((request.mode > AttachMode::from_token && request.mode != AttachMode::read_only) ||
       needs_predecessor != (request.predecessor != ClientToken{}) ||
       to_integer(request.predecessor) >= client_token_limit) {
     return make_error(ErrorCode::invalid_argument, "mode {} with predecessor {:#x} is invalid",

@@ -108,7 +108,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
   disks_ = &disks;
   const std::vector<std::string> arguments = co_await read_arguments(*client_);
   ClientTraits traits = classify_client(arguments);
-  has_block_nodes_ = traits.is_vm || traits.discards_early_reads || is_storage_daemon(arguments);
+  has_block_nodes_ = traits.is_vm || traits.is_incoming || is_storage_daemon(arguments);
   classify_intermediary(arguments);
 
   // A stale client is refused before the open, which other hosts would count as a foreign open.
@@ -119,6 +119,16 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
   }
   if (Status status = co_await check_open(*disk); !status) {
     co_return status;
+  }
+
+  // Nothing shows whether the disk matches the memory that the VM receives. QEMU keeps the option
+  // after its migration, so a known client still reconnects.
+  if (traits.is_incoming && registry_.find_writer_state(*client_, disk->id) == nullptr) {
+    increment_counter<"nbd.plain_destination_refused">();
+    co_return make_error(ErrorCode::unauthenticated,
+                         "a QEMU with -incoming needs the export /TOKEN/DISK, with a token from "
+                         "`fencevol attach`. A VM that runs with a plain name cannot migrate or be "
+                         "restored; shut it down, and start it with a token");
   }
 
   if (may_reconnect_silently(arguments) &&

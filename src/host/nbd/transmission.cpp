@@ -17,9 +17,6 @@ constexpr size_t operation_overhead = 512;
 // Operations without a buffer have state, or a reply, for each extent that they cover.
 constexpr size_t extent_overhead = 256;
 
-// The largest flash device of QEMU's machines is that of sbsa-ref.
-constexpr uint64_t max_flash_size = 256 * mebibyte;
-
 uint32_t get_operation_length_limit(const ClientSocket& socket) {
   if (!socket.exceeds_host_memory(max_operation_length)) {
     return max_operation_length;
@@ -50,12 +47,6 @@ std::optional<RequestKind> get_request_kind(uint16_t command) {
 
 bool modifies_disk(uint16_t command) {
   return command == command_write || command == command_trim || command == command_write_zeroes;
-}
-
-// QEMU splits the rewrite of a flash device into requests of the maximum size.
-bool may_start_full_overwrite(const RequestHeader& header, uint64_t disk_size) {
-  return header.command == command_write && header.offset == 0 && disk_size <= max_flash_size &&
-         header.length == std::min<uint64_t>(disk_size, max_payload_size);
 }
 
 }  // namespace
@@ -229,9 +220,6 @@ bool Transmission::start_request(ByteView& input) {
   const bool has_fua = features_.is_write_through || (header.flags & command_flag_fua) != 0;
   has_received_modification_ |= is_modification;
   Status status = check_request(header);
-  if (status && may_start_full_overwrite(header, features_.disk_size)) {
-    disk_->prepare_full_overwrite();
-  }
   if (status && header.command == command_read && try_read_at_once(header)) {
     recorder_.record_request(RequestKind::read, header.length, start_time, false);
     return true;

@@ -14,7 +14,7 @@ TEST(ClientTraitsTest, OnlyAQemuWithIncomingMayBeAMigration) {
     EXPECT_TRUE(classify_arguments({program, "-name", "guest=a-incoming"}).is_booted_vm());
     for (const char* option : {"-incoming", "--incoming"}) {
       EXPECT_EQ(classify_arguments({program, option, "defer"}),
-                (ClientTraits{.is_vm = true, .discards_early_reads = true}));
+                (ClientTraits{.is_vm = true, .is_incoming = true}));
     }
   }
 }
@@ -39,7 +39,7 @@ TEST(ClientTraitsTest, IncomingIsAnOptionOnlyBeforeAnAddress) {
 
 TEST(ClientTraitsTest, UnknownProgramMayBeAMigration) {
   EXPECT_EQ(classify_arguments({}), ClientTraits{});
-  EXPECT_EQ(classify_arguments({"vmm", "-incoming"}), ClientTraits{.discards_early_reads = true});
+  EXPECT_EQ(classify_arguments({"vmm", "-incoming"}), ClientTraits{.is_incoming = true});
   for (const char* program : {"qemu-io", "/opt/qemu-system-x/run", "/"}) {
     EXPECT_EQ(classify_arguments({program}), ClientTraits{});
   }

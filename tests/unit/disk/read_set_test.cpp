@@ -9,18 +9,8 @@
 namespace fencevol {
 namespace {
 
-// As for a migration's destination.
 bool try_add_read(ReadSet& reads, uint64_t offset, ByteView content) {
-  return reads.apply_migration_rules(offset, content) || reads.try_add_read(offset, content, 77);
-}
-
-TEST(ReadSetTest, IgnoresTheFirstSectorOnlyBeforeOtherReads) {
-  ReadSet reads;
-  EXPECT_TRUE(try_add_read(reads, 0, Bytes(512)));
-  EXPECT_EQ(reads.get_entries().size(), 0U);
-  EXPECT_TRUE(try_add_read(reads, 0, Bytes(513)));
-  EXPECT_TRUE(try_add_read(reads, 0, Bytes(512)));
-  EXPECT_EQ(reads.get_entries().size(), 2U);
+  return reads.try_add_read(offset, content, 77);
 }
 
 TEST(ReadSetTest, RefusesLongAndExcessReads) {
@@ -30,30 +20,6 @@ TEST(ReadSetTest, RefusesLongAndExcessReads) {
     EXPECT_TRUE(try_add_read(reads, 1 + index, Bytes(1)));
   }
   EXPECT_FALSE(try_add_read(reads, 1, Bytes(1)));
-}
-
-TEST(ReadSetTest, OnlyAShortReadOfAQcow2HeaderClearsIt) {
-  Bytes header{'Q', 'F', 'I', 0xfb};
-  header.resize(4096);
-  ReadSet reads{.barrier_revision = 7};
-  EXPECT_TRUE(try_add_read(reads, 0, header));
-  EXPECT_TRUE(try_add_read(reads, 512, ByteView(header).first(112)));
-  EXPECT_EQ(reads.get_entries().size(), 2U);
-  EXPECT_FALSE(reads.needs_content(0, header.size()));
-
-  EXPECT_TRUE(reads.needs_content(0, 112));
-  EXPECT_TRUE(try_add_read(reads, 0, ByteView(header).first(112)));
-  EXPECT_EQ(reads.get_entries().size(), 1U);
-  EXPECT_EQ(reads.barrier_revision, 0U);
-}
-
-TEST(ReadSetTest, AGuestsReadOfASectorWithTheQcow2MagicKeepsIt) {
-  Bytes sector{'Q', 'F', 'I', 0xfb};
-  sector.resize(512);
-  ReadSet reads;
-  EXPECT_TRUE(try_add_read(reads, 4096, sector));
-  EXPECT_TRUE(try_add_read(reads, 0, sector));
-  EXPECT_EQ(reads.get_entries().size(), 2U);
 }
 
 // As the superblock of ext4.

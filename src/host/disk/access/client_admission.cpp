@@ -6,7 +6,6 @@
 namespace fencevol {
 namespace {
 
-// A migration's source exits soon after its destination has started to run.
 constexpr Duration writer_exit_timeout = 30s;
 constexpr Duration writer_poll_interval = 10ms;
 
@@ -15,7 +14,6 @@ constexpr Duration writer_poll_interval = 10ms;
 // The refusal does not make the client stale, so a VM can repeat a hot-plug later.
 Task<Status> WriterPermit::admit_client(ClientTraits traits) {
   traits_ = traits;
-  is_geometry_probe_expected_ = traits.is_vm && is_new_client_;
   if (is_new_client_ && gate_->record_.policy == DiskPolicy::single_writer) {
     if (traits.is_booted_vm()) {
       if (Status status = co_await gate_->table_.attachment_claims_.check_no_owner(
@@ -31,25 +29,10 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
       increment_counter<"disk.second_start_refused">();
       const HostEntry* host = gate_->table_.volume_.get_view().find_host(gate_->record_.host);
       co_return make_error(ErrorCode::stale,
-                           "the single-writer disk is in use on {}, and this QEMU has no -incoming "
-                           "option; stop the other VM or program first, or run `fencevol disk "
+                           "the single-writer disk is in use on {}; stop the other VM or program "
+                           "first, or run `fencevol disk "
                            "release` if it has detached the disk. {}",
                            host != nullptr ? host->name : "a host", shared_policy_hint);
-    }
-  }
-  // A destination has its source's memory, which the write of any other client makes outdated.
-  if (traits.discards_early_reads && is_new_client_ &&
-      gate_->record_.policy == DiskPolicy::single_writer) {
-    finish_operation();  // As in acquire().
-    co_await reference_.probe_all_hosts();
-    start_operation();
-    if (Status status = co_await record_source(); !status) {
-      co_return status;
-    }
-  }
-  if (traits.is_vm || traits.may_be_migration || traits.is_intermediary) {
-    if (Status status = co_await record_plain_host(); !status) {
-      co_return status;
     }
   }
   update_staleness();
@@ -57,76 +40,13 @@ Task<Status> WriterPermit::admit_client(ClientTraits traits) {
   co_return {};
 }
 
-Task<Status> WriterPermit::record_plain_host() {
-  WriterTable& table = gate_->table_;
-  const HostIdentity identity = table.volume_.get_identity();
-  Result<DiskHeader> header = co_await table.catalog_.read_header(gate_->disk_id_);
-  if (header && header->plain_hosts.needs_entry(identity)) {
-    table.attachment_claims_.claim_epoch();
-    header = co_await table.catalog_.update_header(gate_->disk_id_, [&](DiskHeader& value) {
-      value.plain_hosts.add_entry(identity, table.volume_.get_view());
-    });
-  }
-  co_return header.map([](const DiskHeader&) {});
-}
-
 void WriterPermit::add_client_claims() {
   if (traits_.is_vm) {
     add_claim(ClaimKind::vm);
-  } else if (traits_.may_be_migration) {
-    add_claim(ClaimKind::unknown_program);
   }
   if (state_->has_written != 0) {
     add_claim(ClaimKind::writer);
   }
-}
-
-// The source may be the writer or a newer VM, whose first write would then have to make this client
-// stale. A destination sends no request until its guest runs, so only its open can fail in time.
-Task<Status> WriterPermit::check_earlier_migration() {
-  if (!traits_.is_vm) {
-    co_return {};
-  }
-  const bool has_newer_vm = co_await gate_->claims_.has_claim(
-      ClaimKind::vm, state_->source_open_number + 1, state_->open_number);
-  if (!has_newer_vm) {
-    co_return {};
-  }
-  co_return make_error(ErrorCode::stale,
-                       "the single-writer disk is in use by its writer and by a newer VM, so the "
-                       "source of this migration is ambiguous; stop the QEMU that an earlier "
-                       "migration has left, or run `fencevol disk release` if a VM has detached "
-                       "the disk");
-}
-
-Task<Status> WriterPermit::record_source() {
-  ClientClaims& claims = gate_->claims_;
-  const uint64_t open_number = state_->open_number;
-  const bool has_writer = co_await has_blocking_claim(ClaimKind::writer);
-  if (has_writer) {
-    // A writer's claim precedes its record, so the record may still name an earlier writer.
-    state_->source_open_number = co_await claims.find_newest_claim(
-        ClaimKind::writer, gate_->record_.open_number, open_number);
-  }
-  if (state_->source_open_number != 0) {
-    co_return co_await check_earlier_migration();
-  }
-  std::vector<uint64_t> candidates;  // The newest two of each kind.
-  for (const ClaimKind kind : {ClaimKind::vm, ClaimKind::unknown_program}) {
-    const uint64_t newest = co_await claims.find_newest_claim(kind, 0, open_number);
-    const uint64_t second_newest = co_await claims.find_newest_claim(kind, 0, newest);
-    candidates.insert(candidates.end(), {newest, second_newest});
-  }
-  std::erase(candidates, 0);
-  if (candidates.empty() && traits_.is_vm) {
-    increment_counter<"disk.destination_without_source_refused">();
-    co_return make_error(ErrorCode::stale,
-                         "this QEMU has the -incoming option, but no source of a migration is "
-                         "connected to the single-writer disk; for a restore or a hot-plug, run "
-                         "`fencevol attach DISK`, and use the export /TOKEN/DISK");
-  }
-  state_->source_open_number = candidates.size() == 1 ? candidates.front() : open_number;
-  co_return {};
 }
 
 Task<Status> WriterPermit::request_takeover() {
@@ -244,7 +164,7 @@ Task<Status> WriterPermit::check_claims() {
   co_return {};
 }
 
-// A VM ignores newer VMs, because one of them may be its destination. A tool ignores none.
+// Of several VMs, the oldest may write. A tool yields to all of them.
 Task<bool> WriterPermit::has_blocking_claim(ClaimKind kind) {
   const bool includes_newer = kind == ClaimKind::vm && !traits_.is_vm;
   return gate_->claims_.has_older_claim(

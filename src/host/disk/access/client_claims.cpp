@@ -42,15 +42,6 @@ std::shared_ptr<ClientClaims::Claim> ClientClaims::add_claim(ClaimKind kind, uin
   return claim;
 }
 
-Task<uint64_t> ClientClaims::find_newest_claim(ClaimKind kind, uint64_t lower, uint64_t upper) {
-  // The first step tests the whole range, which usually has no claim.
-  for (uint64_t middle = lower + 1; lower + 1 < upper; middle = lower + (upper - lower) / 2) {
-    const bool has_upper = co_await has_claim(kind, middle, upper);
-    (has_upper ? lower : upper) = middle;
-  }
-  co_return lower;
-}
-
 // The lock is shared, so that two concurrent calls do not conflict.
 Task<bool> ClientClaims::has_claim(ClaimKind kind, uint64_t begin, uint64_t end) {
   if (begin >= end) {

@@ -13,9 +13,8 @@
 
 namespace fencevol {
 
-// `unknown_program` is of a client that is no VM, but may be the source of a migration.
-enum class ClaimKind : uint8_t { writer, vm, unknown_program };
-constexpr std::array claim_kinds{ClaimKind::writer, ClaimKind::vm, ClaimKind::unknown_program};
+enum class ClaimKind : uint8_t { writer, vm };
+constexpr std::array claim_kinds{ClaimKind::writer, ClaimKind::vm};
 
 // The claims of this host's clients on one disk.
 class ClientClaims {
@@ -35,8 +34,6 @@ class ClientClaims {
   Task<bool> has_older_claim(ClaimKind kind, uint64_t open_number) {
     return has_claim(kind, 0, open_number);
   }
-  // Returns the greatest open number with a claim strictly between the bounds, or else `lower`.
-  Task<uint64_t> find_newest_claim(ClaimKind kind, uint64_t lower, uint64_t upper);
 
  private:
   Volume& volume_;

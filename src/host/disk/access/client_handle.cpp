@@ -70,7 +70,7 @@ std::optional<ExtentAddress> ClientHandle::find_ready_extent(uint64_t offset, si
 
 std::span<const ByteView> ClientHandle::try_read(uint64_t offset, size_t length) {
   const std::optional<ExtentAddress> extent = find_ready_extent(offset, length);
-  if (!extent || permit_.is_read_tracked(offset, length)) {
+  if (!extent || permit_.is_read_tracked()) {
     return {};
   }
   volume_.record_read(*write_state_.group);
@@ -80,8 +80,7 @@ std::span<const ByteView> ClientHandle::try_read(uint64_t offset, size_t length)
 }
 
 bool ClientHandle::try_write(uint64_t offset, ByteView data) {
-  if (!permit_.may_write() || permit_.may_rewrite_flash(data.size()) ||
-      !may_complete_at_once(offset, data.size())) {
+  if (!permit_.may_write() || !may_complete_at_once(offset, data.size())) {
     return false;
   }
   const std::optional<ExtentAddress> extent = chain_.find_or_map_address(offset);
@@ -133,7 +132,7 @@ void ClientHandle::prefetch_for_write(uint64_t offset, size_t length) {
 void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {
   prefetch_for_read(offset, output.size());
   volume_.record_read(*write_state_.group);
-  if (permit_.is_read_tracked(offset, output.size())) {
+  if (permit_.is_read_tracked()) {
     run_task(permit_.read_tracked(offset, output), std::move(done));
     return;
   }
@@ -166,10 +165,6 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
     run_modification(chain_.write(info_, offset, data, cancellation_), std::move(done));
     return;
   }
-  if (permit_.may_rewrite_flash(data.size())) {
-    run_task(write_unless_equal(offset, data), std::move(done));
-    return;
-  }
   PinnedExtent extent = permit_.may_write() && is_in_one_extent(offset, data.size())
                             ? chain_.try_pin_for_write(offset, data.size())
                             : PinnedExtent{};
@@ -196,23 +191,6 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
       &cancellation_);
 }
 
-// The client relies on equal content as on a read, so the comparison is repeated with a tracked
-// one.
-Task<Status> ClientHandle::write_unless_equal(uint64_t offset, ByteView data) {
-  ModificationTracker& modifications = reference_->get_modifications();
-  const uint64_t generation = modifications.start_modification();
-  Bytes content(data.size());
-  Status status = co_await chain_.read(offset, content);
-  if (status && std::ranges::equal(content, data)) {
-    status = co_await permit_.read_tracked(offset, content);
-  }
-  if (!status || !std::ranges::equal(content, data)) {
-    status = co_await run_with_permit(chain_.write(info_, offset, data, cancellation_));
-  }
-  modifications.finish_modification(generation);
-  co_return status;
-}
-
 void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {
   run_modification(chain_.zero(info_, offset, length, deallocate, cancellation_), std::move(done));
 }
@@ -233,17 +211,8 @@ void ClientHandle::flush(Callback<Status> done) {
     start_task(permit_.commit_predecessor_writes(), std::move(done));
     return;
   }
-  if (permit_.needs_source_validation()) {
-    start_task(flush_and_validate(), std::move(done));
-    return;
-  }
   Request& request = start_request({}, std::move(done));
   io_.flush(write_state_, [this, &request] { finish_request(request, {}); });
-}
-
-Task<Status> ClientHandle::flush_and_validate() {
-  co_await await_callback([this](auto done) { io_.flush(write_state_, std::move(done)); });
-  co_return co_await permit_.validate_source();
 }
 
 void ClientHandle::get_allocation(uint64_t offset, uint64_t length,
@@ -253,7 +222,7 @@ void ClientHandle::get_allocation(uint64_t offset, uint64_t length,
 
 Task<Result<std::vector<AllocationRun>>> ClientHandle::read_allocation(uint64_t offset,
                                                                        uint64_t length) {
-  if (const Status status = co_await permit_.track_block_status(offset, length); !status) {
+  if (const Status status = co_await permit_.ensure_read_barrier(); !status) {
     co_return forward_error(status);
   }
   co_return co_await chain_.get_allocation(offset, length);
@@ -409,17 +378,6 @@ void ClientHandle::complete_operation(Callback<Result<Value>> done, Result<Value
 }
 
 void ClientHandle::finish_close() {
-  if (!permit_.needs_close_record()) {
-    release_resources();
-    return;
-  }
-  io_.flush(write_state_, [this] {
-    // After a failure the successor becomes stale, as after a crash.
-    tasks_.spawn(permit_.record_source_close(), [this](const Status&) { release_resources(); });
-  });
-}
-
-void ClientHandle::release_resources() {
   if (bitmaps_) {
     bitmaps_->close_older_snapshots();
   }

@@ -60,7 +60,6 @@ class ClientHandle final : public DiskHandle {
   bool try_write(uint64_t offset, ByteView data) override;
   std::optional<ContentMark> get_content_mark(DiskRange range) override;
   bool is_unchanged_since(DiskRange range, const ContentMark& mark) override;
-  void prepare_full_overwrite() override { permit_.prepare_full_overwrite(); }
   void set_wait_cancellation(Function<bool()> is_cancelled) override {
     permit_.set_wait_cancellation(std::move(is_cancelled));
   }
@@ -122,12 +121,9 @@ class ClientHandle final : public DiskHandle {
   template <class Value>
   void complete_operation(Callback<Result<Value>> done, Result<Value> result);
   Task<Result<std::vector<AllocationRun>>> read_allocation(uint64_t offset, uint64_t length);
-  Task<Status> write_unless_equal(uint64_t offset, ByteView data);
-  Task<Status> flush_and_validate();
   Task<Status> release_after_modifications(RangeLockId id);
   void wait_for_protected_writes(Callback<> done);
   void finish_close();
-  void release_resources();
   void flush_and_release();
 
   Volume& volume_;

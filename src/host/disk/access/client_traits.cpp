@@ -94,7 +94,7 @@ ClientTraits classify_client(std::span<const std::string> arguments) {
                                ? has_incoming_address(arguments)
                                : std::ranges::any_of(arguments, is_incoming_option);
   if (is_vm_program(program)) {
-    return {.is_vm = true, .may_be_migration = is_incoming, .discards_early_reads = is_incoming};
+    return {.is_vm = true, .may_be_migration = is_incoming, .is_incoming = is_incoming};
   }
   if (is_block_server(arguments) || may_be_intermediary(arguments, /*is_forked=*/false)) {
     return {.may_be_migration = false, .is_intermediary = true};
@@ -106,7 +106,7 @@ ClientTraits classify_client(std::span<const std::string> arguments) {
             .needs_snapshot = needs_snapshot,
             .is_copy = needs_snapshot && is_copy};
   }
-  return {.may_be_migration = program != "fencevol", .discards_early_reads = is_incoming};
+  return {.may_be_migration = program != "fencevol", .is_incoming = is_incoming};
 }
 
 // QEMU's programs fork only to become daemons, and the jobs of fio never reconnect.

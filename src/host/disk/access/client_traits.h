@@ -17,8 +17,8 @@ struct ClientTraits {
   bool may_be_migration = true;  // If false, it waits for no writer, and displaces no VM.
   bool needs_snapshot = false;   // Its reads fail once they cannot all be of one instant.
   bool is_copy = false;          // It needs a snapshot from its first read on.
-  // It may be a QEMU that receives a migration, which discards what it reads before the guest runs.
-  bool discards_early_reads = false;
+  // It has QEMU's option -incoming, so its guest's memory comes from another process.
+  bool is_incoming = false;
   // It is a known proxy or block server. Its process does not identify its clients, so it can write
   // only through an attachment.
   bool is_intermediary = false;

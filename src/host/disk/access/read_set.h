@@ -11,8 +11,6 @@ namespace fencevol {
 
 // Part of the client registry's format; all zeros is the empty set.
 struct ReadSet {
-  static constexpr size_t sector_size = 512;
-
   struct Entry {
     bool operator==(const Entry&) const = default;
 
@@ -23,22 +21,13 @@ struct ReadSet {
 
   bool operator==(const ReadSet&) const = default;
 
-  // Whether it is QEMU's read of a LUKS header. A guest reads only whole sectors.
-  static bool is_luks_header(uint64_t offset, size_t length);
-
-  // Returns false if the barrier covers a read that starts now.
-  bool needs_content(uint64_t offset, size_t length) const;
-  // Call it before try_add_read() for a client with ClientTraits::discards_early_reads. Returns
-  // true if the read needs no entry. It may empty the set.
-  bool apply_migration_rules(uint64_t offset, ByteView content);
   // Returns false if only a barrier can cover this read. An empty set adopts `key`, which is random
   // and not zero.
   bool try_add_read(uint64_t offset, ByteView content, uint64_t key);
-  void clear_reads() { *this = {.is_outdated = is_outdated}; }
   uint64_t compute_checksum(ByteView content) const;
   std::span<const Entry> get_entries() const;
 
-  // The first reads, which are compared by content. They include a migration destination's.
+  // The first reads, which are compared by content.
   std::array<Entry, 16> entries{};
   uint32_t entry_count = 0;
   uint8_t is_outdated = 0;  // The client's first write was refused for this set.

@@ -17,54 +17,22 @@ bool WriterPermit::is_reading_attached_disk() const {
 
 // The read is repeated if a takeover or a barrier that does not cover it came in between.
 Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output) {
-  // QEMU reads the guest's first sector before the guest runs, wherever the format stores it.
-  if (output.size() == ReadSet::sector_size && std::exchange(is_geometry_probe_expected_, false)) {
-    co_return co_await reference_.get_chain().read(offset, output);
-  }
   if (traits_.is_copy || is_reading_attached_disk()) {
     if (Status status = co_await ensure_read_barrier(); !status) {
       co_return status;
     }
   }
   while (true) {
-    const bool is_tracked = is_read_tracked(offset, output.size());
-    const bool has_barrier = state_->reads.barrier_revision != 0;
+    const bool is_tracked = is_read_tracked();
     Status status = co_await reference_.get_chain().read(offset, output);
     if (!status || !is_tracked ||
-        (state_->has_written == 0 && (try_record_read(offset, output) || has_barrier))) {
+        (state_->has_written == 0 &&
+         state_->reads.try_add_read(offset, output, gate_->table_.checksum_key_))) {
       co_return status;
     }
     if (status = co_await ensure_read_barrier(); !status) {
       co_return status;
     }
-  }
-}
-
-bool WriterPermit::try_record_read(uint64_t offset, ByteView content) {
-  // Before a LUKS header, a read of one sector was the probe of the format.
-  if (traits_.is_vm && traits_.discards_early_reads && is_new_client_ &&
-      state_->reads.entry_count == 0 && ReadSet::is_luks_header(offset, content.size())) {
-    is_geometry_probe_expected_ = true;
-  }
-  return (traits_.discards_early_reads && state_->reads.apply_migration_rules(offset, content)) ||
-         state_->reads.try_add_read(offset, content, gate_->table_.checksum_key_);
-}
-
-// QEMU's copy-on-read filter asks for the block status before each read. That tells less than the
-// read, so it is exempt where ReadSet::apply_migration_rules() exempts the read.
-Task<Status> WriterPermit::track_block_status(uint64_t offset, uint64_t length) {
-  if (traits_.discards_early_reads && state_->reads.entry_count == 0 && offset == 0 &&
-      length <= ReadSet::sector_size) {
-    co_return {};
-  }
-  co_return co_await ensure_read_barrier();
-}
-
-// QEMU reads a flash device at its start. After a migration it replaces all of it by the content
-// that it has received from the source.
-void WriterPermit::prepare_full_overwrite() {
-  if (traits_.discards_early_reads && state_->has_written == 0) {
-    state_->reads.clear_reads();
   }
 }
 
@@ -112,20 +80,6 @@ Task<Status> WriterPermit::validate_reads() {
     }
   }
   co_return {};
-}
-
-// The client does not become stale, because it may be a destination that has yet to discard its
-// reads.
-Task<Status> WriterPermit::validate_source() {
-  const ReadSet reads = state_->reads;
-  const Result<bool> is_current = co_await are_reads_current(reads);
-  if (is_current && !*is_current && is_tracking_reads()) {
-    increment_counter<"disk.flush_after_outdated_reads">();
-    co_return make_error(ErrorCode::stale,
-                         "another client has changed the single-writer disk since this client read "
-                         "it, so its guest may neither write nor migrate");
-  }
-  co_return is_current.map([](bool) {});
 }
 
 Task<Result<bool>> WriterPermit::are_reads_current(const ReadSet& reads) {

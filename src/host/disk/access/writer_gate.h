@@ -111,11 +111,6 @@ class WriterPermit {
   bool is_successor() const;
   // Replaces a successor's flush. Call it within an operation.
   Task<Status> commit_predecessor_writes();
-  // Whether the client is the source of `attach --from plain`, and must call record_source_close().
-  bool needs_close_record() const;
-  // Call it after the handle's last flush and before close_permit(), or the successor takes the end
-  // of the claim for a crash.
-  Task<Status> record_source_close();
 
   // Null unless the disk has had a limit since its open.
   DiskThrottle* find_throttle() const;
@@ -142,27 +137,11 @@ class WriterPermit {
   void finish_write();
 
   // If it returns true, the read must go through read_tracked().
-  bool is_read_tracked(uint64_t offset, size_t length) const {
-    return is_tracking_reads() && state_->reads.needs_content(offset, length);
+  bool is_read_tracked() const {
+    return is_tracking_reads() && state_->reads.barrier_revision == 0;
   }
   // As DiskIo::read(), and adds the read to the client's ReadSet. Call it within an operation.
   Task<Status> read_tracked(uint64_t offset, MutableByteView output);
-  // Whether a flush must go through validate_source(). A migration's source ends with a flush, and
-  // its destination inherits its memory but not its ReadSet.
-  bool needs_source_validation() const {
-    return traits_.discards_early_reads && is_tracking_reads();
-  }
-  // Fails if the ReadSet is out of date. Call it within an operation.
-  Task<Status> validate_source();
-  // As DiskHandle::prepare_full_overwrite().
-  void prepare_full_overwrite();
-  // At the end of a migration QEMU rewrites a flash device with its current content, and the source
-  // exits only afterwards. If this returns true, a write that changes nothing is a read instead.
-  bool may_rewrite_flash(size_t length) const {
-    return is_tracking_reads() && traits_.discards_early_reads && length > ReadSet::sector_size;
-  }
-  // Makes the ReadSet cover a block status of the range. Call it within an operation.
-  Task<Status> track_block_status(uint64_t offset, uint64_t length);
   // Makes the ReadSet cover all later reads. Call it within an operation.
   Task<Status> ensure_read_barrier();
 
@@ -185,14 +164,11 @@ class WriterPermit {
   void flush_stale_writes();
 
   // In attachment_permit.cpp.
-  bool is_source_writer(const AttachmentRecord& record) const;
   void update_attachment();
   tl::unexpected<Error> make_attachment_error() const;
   Task<Status> wait_for_attachment_grant();
 
   // In client_admission.cpp.
-  // Lists this host's epoch in the header's PlainHostRecord.
-  Task<Status> record_plain_host();
   Task<Status> request_takeover();
   // Returns a revision of the record whose writer has disconnected or is fenced. Returns 0 if the
   // client has become the writer through another connection.
@@ -202,10 +178,6 @@ class WriterPermit {
   tl::unexpected<Error> refuse_claimed_disk();
   // Makes a client that cannot be a migration stale if an older writer or a VM is connected.
   Task<Status> check_claims();
-  // Refuses a destination if a VM is connected that is newer than the writer.
-  Task<Status> check_earlier_migration();
-  // Sets WriterState::source_open_number. Refuses a VM that finds no other client.
-  Task<Status> record_source();
   Task<bool> has_blocking_claim(ClaimKind kind);
   void add_claim(ClaimKind kind);
   void add_client_claims();
@@ -215,7 +187,6 @@ class WriterPermit {
   // Whether this plain client reads beside an owner, and so needs a snapshot from its first read
   // on.
   bool is_reading_attached_disk() const;
-  bool try_record_read(uint64_t offset, ByteView content);
   Task<Status> commit_read_barrier();
   // Makes the client stale if its ReadSet is out of date.
   Task<Status> validate_reads();
@@ -234,7 +205,6 @@ class WriterPermit {
   // That of a writer that was not connected at this client's first open; otherwise 0.
   uint64_t absent_writer_grant_revision_ = 0;
   bool is_new_client_ = false;  // This is the client's first connection.
-  bool is_geometry_probe_expected_ = false;
   bool is_closed_ = false;
   bool are_writer_claims_added_ = false;  // To every connection of the client.
   bool is_registered_ = false;

@@ -6,7 +6,7 @@ namespace {
 tl::unexpected<Error> make_predecessor_error(ClientToken predecessor) {
   return make_error(ErrorCode::stale,
                     "token {} of --from is not the disk's live owner: it is unknown, detached or "
-                    "stale, or its own migration has had no handover",
+                    "stale, or its own migration still needs `fencevol handover`",
                     format_client_token(predecessor));
 }
 
@@ -30,75 +30,24 @@ Status check_restore(const AttachPlan& plan, uint64_t volume_epoch) {
                     format_client_token(plan.predecessor), cause);
 }
 
-// A VM that came from a plain name has no predecessor whose detach would hand the disk over. So it
-// is still the successor if it has not written, and its own migration makes it the owner.
 Task<Status> check_migration(AttachmentClaims& claims, AttachPlan plan) {
   const AttachmentRecord& record = plan.header.attachments;
-  const AttachmentHolder source = record.has_plain_source() ? record.successor : record.owner;
-  const Result<Liveness> liveness = co_await claims.get_liveness(plan.header.id, source);
+  const Result<Liveness> liveness = co_await claims.get_liveness(plan.header.id, record.owner);
   if (!liveness) {
     co_return forward_error(liveness);
   }
-  if (source.token != plan.predecessor || *liveness != Liveness::live ||
-      (!record.is_attached && !record.has_plain_source())) {
+  if (record.owner.token != plan.predecessor || *liveness != Liveness::live ||
+      !record.is_attached) {
     co_return make_predecessor_error(plan.predecessor);
   }
-  Task<Status> check = record.has_plain_source()
-                           ? claims.check_no_plain_writer(plan.header)
-                           : claims.check_no_holder(plan.header.id, record.successor, "successor");
-  Status status = co_await check;
-  if (status && record.has_source_writer) {
-    co_return make_predecessor_error(plan.predecessor);
-  }
-  co_return status;
-}
-
-Task<Status> inspect_plain_source(AttachmentClaims& claims, AttachPlan& plan) {
-  const DiskHeader& header = plan.header;
-  plan.source_open_number = co_await claims.find_plain_source(header);
-  const bool has_plain_writes =
-      header.writer.open_number != 0 && !header.attachments.owner.is_set();
-  plan.has_source_writer = has_plain_writes && plan.source_open_number == header.writer.open_number;
-  if (has_plain_writes && plan.source_open_number == 0) {
-    co_return co_await claims.check_plain_client_exists(header.id);
-  }
-  co_return {};
-}
-
-// A predecessor that is still a successor gets its handover from this attach.
-Task<Status> inspect_shared_migrations(AttachmentClaims& claims, AttachPlan& plan) {
-  plan.live_migrations.clear();
-  for (const SharedMigration& migration : plan.header.attachments.shared_migrations) {
-    const bool is_handover = migration.successor.token == plan.predecessor;
-    Task<Result<Liveness>> query =
-        is_handover ? claims.get_source_liveness(plan.header, migration)
-                    : claims.get_shared_liveness(plan.header.id, migration.successor);
-    const Result<Liveness> liveness = co_await query;
-    if (!liveness) {
-      co_return forward_error(liveness);
-    }
-    if (is_handover && *liveness != Liveness::live) {
-      co_return make_predecessor_error(plan.predecessor);
-    }
-    if (!is_handover && *liveness != Liveness::dead) {
-      plan.live_migrations.push_back(migration);
-    }
-  }
-  if (plan.live_migrations.size() >= SharedMigration::max_count) {
-    co_return make_error(ErrorCode::busy,
-                         "the shared disk has its maximum of {} migrations without a handover",
-                         SharedMigration::max_count);
-  }
-  co_return {};
+  co_return co_await claims.check_no_holder(plan.header.id, record.successor, "successor");
 }
 
 void record_shared_attach(AttachmentRecord& record, const AttachPlan& plan,
                           const AttachmentHolder& holder) {
   if (plan.is_shared_migration()) {
     record.shared_migrations = plan.live_migrations;
-    const bool is_plain = plan.mode == AttachMode::from_plain;
-    record.shared_migrations.push_back(
-        {{.token = is_plain ? SharedMigration::plain_source_token : plan.predecessor}, holder});
+    record.shared_migrations.push_back({{.token = plan.predecessor}, holder});
   }
   // These entries name an earlier attachment of the token, which has not ended cleanly.
   std::erase_if(record.shared_migrations, [&](const SharedMigration& migration) {
@@ -128,7 +77,7 @@ Task<Result<AttachmentState>> select_attachment_state(AttachmentClaims& claims, 
     co_return read_only;
   }
   if (plan.mode != AttachMode::from_token) {
-    co_return is_shared ? shared : (plan.mode == AttachMode::from_plain ? successor : owner);
+    co_return is_shared ? shared : owner;
   }
   const bool is_reader =
       co_await claims.has_token_claim(plan.header.id, read_only, plan.predecessor);
@@ -138,18 +87,31 @@ Task<Result<AttachmentState>> select_attachment_state(AttachmentClaims& claims, 
   co_return is_shared ? shared : successor;
 }
 
-Task<Status> inspect_migration_source(AttachmentClaims& claims, AttachPlan& plan) {
-  Status status;
-  if (plan.is_shared_migration()) {
-    status = co_await inspect_shared_migrations(claims, plan);
-  } else if (plan.mode == AttachMode::from_plain) {
-    status = co_await inspect_plain_source(claims, plan);
+// A predecessor that is still a successor gets its handover from this attach.
+Task<Status> inspect_shared_migrations(AttachmentClaims& claims, AttachPlan& plan) {
+  plan.live_migrations.clear();
+  for (const SharedMigration& migration : plan.header.attachments.shared_migrations) {
+    const bool is_handover = migration.successor.token == plan.predecessor;
+    Task<Result<Liveness>> query =
+        is_handover ? claims.get_source_liveness(plan.header.id, migration)
+                    : claims.get_shared_liveness(plan.header.id, migration.successor);
+    const Result<Liveness> liveness = co_await query;
+    if (!liveness) {
+      co_return forward_error(liveness);
+    }
+    if (is_handover && *liveness != Liveness::live) {
+      co_return make_predecessor_error(plan.predecessor);
+    }
+    if (!is_handover && *liveness != Liveness::dead) {
+      plan.live_migrations.push_back(migration);
+    }
   }
-  // It comes last, so that it covers every fence that has removed a claim before its test above.
-  if (status && plan.mode == AttachMode::from_plain) {
-    status = co_await claims.check_plain_hosts(plan.header.plain_hosts);
+  if (plan.live_migrations.size() >= SharedMigration::max_count) {
+    co_return make_error(ErrorCode::busy,
+                         "the shared disk has its maximum of {} migrations without a handover",
+                         SharedMigration::max_count);
   }
-  co_return status;
+  co_return {};
 }
 
 Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan,
@@ -174,9 +136,7 @@ Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan
                        ? claims.check_no_owner(header.id, header.attachments)
                        : claims.check_no_owner_or_reader(header.id, header.attachments));
   checks.push_back(claims.check_no_holder(header.id, header.attachments.successor, "successor"));
-  if (plan.mode != AttachMode::from_plain) {
-    checks.push_back(claims.check_no_plain_writer(header));
-  }
+  checks.push_back(claims.check_no_plain_writer(header));
   if (plan.state == AttachmentState::owner) {
     checks.push_back(claims.check_no_plain_vm(header.id));
   }
@@ -205,16 +165,10 @@ bool record_attach(DiskHeader& header, const AttachPlan& plan, const AttachmentH
     if (plan.mode == AttachMode::after) {
       record.restore_point = plan.header.attachments.restore_point;
     }
-    header.plain_hosts.has_stale_client |=
-        plan.mode == AttachMode::force && !header.plain_hosts.entries.empty();
     return true;
   }
-  if (plan.state == AttachmentState::successor && plan.mode == AttachMode::from_token) {
-    if (record.has_plain_source()) {
-      record_owner(header, record.successor);
-    } else {
-      ++header.writer.revision;
-    }
+  if (plan.state == AttachmentState::successor) {
+    ++header.writer.revision;
     record.successor = holder;
     return true;
   }
@@ -223,11 +177,7 @@ bool record_attach(DiskHeader& header, const AttachPlan& plan, const AttachmentH
     record = {.reset_count = record.reset_count};
   }
   remove_successor(header);
-  if (plan.state == AttachmentState::successor) {
-    record.successor = holder;
-    record.source_open_number = plan.source_open_number;
-    record.has_source_writer = plan.has_source_writer;
-  } else if (plan.state == AttachmentState::shared) {
+  if (plan.state == AttachmentState::shared) {
     record_shared_attach(record, plan, holder);
     header.count_open(holder.host);  // I6: it may replace a plain client of a stopped host.
   }
@@ -254,23 +204,6 @@ void remove_successor(DiskHeader& header) {
   header.attachments.successor = {};
   header.attachments.source_open_number = 0;
   header.attachments.has_source_writer = false;
-  ++header.writer.revision;
-}
-
-void forget_stale_plain_clients(DiskHeader& header,
-                                std::span<const PlainHostEntry> fenced_entries) {
-  PlainHostRecord& record = header.plain_hosts;
-  const size_t erased_count = std::erase_if(record.entries, [&](const PlainHostEntry& entry) {
-    return std::ranges::count(fenced_entries, entry) != 0;
-  });
-  if (!std::exchange(record.has_stale_client, false) && erased_count == 0) {
-    return;
-  }
-  for (SharedMigration& migration : header.attachments.shared_migrations) {
-    if (migration.has_plain_source()) {
-      migration.source = {};
-    }
-  }
   ++header.writer.revision;
 }
 

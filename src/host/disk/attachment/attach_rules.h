@@ -8,24 +8,21 @@ namespace fencevol {
 
 struct AttachPlan {
   bool is_shared_migration() const {
-    return (mode == AttachMode::from_token || mode == AttachMode::from_plain) &&
-           state == AttachmentState::shared;
+    return mode == AttachMode::from_token && state == AttachmentState::shared;
   }
 
-  AttachMode mode{};  // Not `from_trusted_plain`.
+  AttachMode mode{};
   ClientToken predecessor{};
   AttachmentState state{};  // Of the new attachment.
   DiskHeader header;        // The one that the precondition is tested against.
-  uint64_t source_open_number = 0;
-  bool has_source_writer = false;
   // The header's migrations that remain, for `--from` on a shared disk.
   std::vector<SharedMigration> live_migrations;
 };
 
 // Returns `plan.state`, given the plan's other first fields.
 Task<Result<AttachmentState>> select_attachment_state(AttachmentClaims& claims, AttachPlan plan);
-// Sets the fields of `plan` that follow its header. Fails if the source may have lost a write.
-Task<Status> inspect_migration_source(AttachmentClaims& claims, AttachPlan& plan);
+// Sets `plan.live_migrations`. Fails if the source may have lost a write.
+Task<Status> inspect_shared_migrations(AttachmentClaims& claims, AttachPlan& plan);
 Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan,
                                        uint64_t volume_epoch);
 
@@ -33,11 +30,8 @@ Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan
 bool record_attach(DiskHeader& header, const AttachPlan& plan, const AttachmentHolder& holder);
 // Lets `holder` write, which is the owner or the successor.
 void record_write_grant(DiskHeader& header, const AttachmentHolder& holder);
-// Makes `holder` the last owner. It is the owner, or a successor whose plain source has ended.
+// Requires that `holder` is the owner.
 void record_clean_detach(DiskHeader& header, const AttachmentHolder& holder, bool has_written);
 void remove_successor(DiskHeader& header);
-// For `--trust-source`. The migrations that these entries or `has_stale_client` would have failed
-// still fail.
-void forget_stale_plain_clients(DiskHeader& header, std::span<const PlainHostEntry> fenced_entries);
 
 }  // namespace fencevol

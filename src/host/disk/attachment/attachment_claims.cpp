@@ -5,15 +5,6 @@
 namespace fencevol {
 namespace {
 
-// A view that ends an epoch reaches the lock master and the hosts at different times.
-constexpr Duration view_timeout = 5s;
-constexpr Duration view_poll_interval = 5ms;
-
-// No disk has this id. The offset of a claim is the epoch.
-uint64_t get_epoch_claim_id(HostId host) {
-  return UINT64_MAX - to_integer(host);
-}
-
 // The claims of owners and successors precede these two ranges, and are keyed by AttachmentId.
 uint64_t get_token_claim_offset(AttachmentState state, ClientToken token) {
   return (state == AttachmentState::read_only ? 1 : 2) * client_token_limit + to_integer(token);
@@ -56,21 +47,12 @@ Task<Result<Liveness>> AttachmentClaims::get_shared_liveness(uint64_t disk_id,
                             get_token_claim_offset(AttachmentState::shared, holder.token));
 }
 
-Task<Result<Liveness>> AttachmentClaims::get_source_liveness(DiskHeader header,
+Task<Result<Liveness>> AttachmentClaims::get_source_liveness(uint64_t disk_id,
                                                              SharedMigration migration) {
-  if (!migration.has_plain_source()) {
-    co_return co_await get_shared_liveness(header.id, migration.source);
+  if (migration.has_plain_source()) {
+    co_return Liveness::live;
   }
-  const Status status = co_await check_plain_hosts(header.plain_hosts);
-  co_return status ? Liveness::live : Liveness::dead;
-}
-
-Task<Result<Liveness>> AttachmentClaims::get_plain_writer_liveness(uint64_t disk_id,
-                                                                   uint64_t open_number) {
-  ClientClaims claims(volume_, disk_id);
-  const bool is_claimed =
-      co_await claims.has_claim(ClaimKind::writer, open_number, open_number + 1);
-  co_return is_claimed ? Liveness::live : Liveness::dead;
+  co_return co_await get_shared_liveness(disk_id, migration.source);
 }
 
 // A restarting host replaces the reservation by the claim, so the claim is tested twice.
@@ -149,7 +131,7 @@ Task<Status> AttachmentClaims::check_no_plain_writer(DiskHeader header) {
   if (has_writer) {
     co_return make_error(ErrorCode::busy,
                          "the disk is in use on {} by a writer without a token. Stop that client, "
-                         "migrate it with `--from plain`, or displace it with `--force`",
+                         "or displace it with `--force`",
                          get_host_name(host));
   }
   co_return {};
@@ -161,111 +143,10 @@ Task<Status> AttachmentClaims::check_no_plain_vm(uint64_t disk_id) {
       co_await claims.has_older_claim(ClaimKind::vm, ClientClaims::open_number_limit);
   if (has_vm) {
     co_return make_error(ErrorCode::busy,
-                         "the disk is in use by a VM without a token. Stop that VM, migrate it "
-                         "with `--from plain`, or displace it with `--force`");
+                         "the disk is in use by a VM without a token. Stop that VM, or displace "
+                         "it with `--force`");
   }
   co_return {};
-}
-
-Task<uint64_t> AttachmentClaims::find_plain_source(DiskHeader header) {
-  ClientClaims claims(volume_, header.id);
-  const uint64_t limit = header.open_count + 1;
-  const uint64_t writer = co_await claims.find_newest_claim(ClaimKind::writer, 0, limit);
-  if (writer != 0) {
-    co_return writer;
-  }
-  uint64_t source = 0;
-  for (const ClaimKind kind : {ClaimKind::vm, ClaimKind::unknown_program}) {
-    const uint64_t newest = co_await claims.find_newest_claim(kind, 0, limit);
-    const bool has_older = co_await claims.has_older_claim(kind, newest);
-    if (has_older || (newest != 0 && source != 0)) {
-      co_return 0;
-    }
-    source = std::max(source, newest);
-  }
-  co_return source;
-}
-
-Task<Status> AttachmentClaims::check_plain_client_exists(uint64_t disk_id) {
-  ClientClaims claims(volume_, disk_id);
-  for (const ClaimKind kind : claim_kinds) {
-    const bool has_client = co_await claims.has_older_claim(kind, ClientClaims::open_number_limit);
-    if (has_client) {
-      co_return {};
-    }
-  }
-  const auto hosts = co_await summaries_.list_reserving_hosts(disk_id);
-  if (!hosts) {
-    co_return forward_error(hosts);
-  }
-  if (hosts->empty()) {
-    co_return make_error(ErrorCode::stale,
-                         "--from plain finds no source: the disk's last writer has disconnected, "
-                         "or is stale and may have lost writes");
-  }
-  co_return {};
-}
-
-void AttachmentClaims::claim_epoch() {
-  if (!std::exchange(has_epoch_claim_, true)) {
-    const auto [host, epoch] = volume_.get_identity();
-    volume_.acquire_advisory_lock({{AdvisoryNamespace::attachment, get_epoch_claim_id(host)},
-                                   to_integer(epoch),
-                                   to_integer(epoch) + 1,
-                                   LockMode::exclusive},
-                                  true, [](bool) {});
-  }
-}
-
-// The view alone cannot show that an epoch continues, because it may be out of date.
-Task<bool> AttachmentClaims::may_be_fenced(PlainHostEntry entry) {
-  const TimePoint deadline = loop_.get_time() + view_timeout;
-  while (!entry.is_fenced(volume_.get_view()) && loop_.get_time() < deadline) {
-    const HostEntry* host = volume_.get_view().find_host(entry.get_host());
-    if (host != nullptr && host->epoch > entry.epoch) {
-      co_return false;
-    }
-    const bool is_running =
-        co_await has_claim(get_epoch_claim_id(entry.get_host()), to_integer(entry.epoch));
-    if (is_running) {
-      co_return false;
-    }
-    co_await sleep_for(loop_, view_poll_interval);
-  }
-  co_return true;
-}
-
-Task<std::vector<PlainHostEntry>> AttachmentClaims::list_fenced_entries(PlainHostRecord record) {
-  std::vector<PlainHostEntry> fenced_entries;
-  for (const PlainHostEntry& entry : record.entries) {
-    const bool is_fenced = co_await may_be_fenced(entry);
-    if (is_fenced) {
-      fenced_entries.push_back(entry);
-    }
-  }
-  co_return fenced_entries;
-}
-
-Task<Status> AttachmentClaims::check_plain_hosts(PlainHostRecord record) {
-  if (record.is_incomplete) {
-    co_return make_error(ErrorCode::stale,
-                         "--from plain cannot verify its source: more than {} hosts have had plain "
-                         "clients of the disk. Stop the VM, and start it with `fencevol attach`",
-                         PlainHostRecord::max_entry_count);
-  }
-  const std::vector<PlainHostEntry> entries = co_await list_fenced_entries(record);
-  if (entries.empty() && !record.has_stale_client) {
-    co_return {};
-  }
-  co_return make_error(
-      ErrorCode::stale,
-      "the source of --from plain may be stale: {}. Stop every VM that has used the disk since "
-      "before that event, and repeat the command with --trust-source for a VM that was started "
-      "after it",
-      entries.empty() ? "a crash, a fence, --force or a repair may have displaced a plain client"
-                      : fmt::format("{} has had a plain client of the disk, and has then crashed "
-                                    "or was fenced",
-                                    get_host_name(entries.front().get_host())));
 }
 
 std::string AttachmentClaims::get_host_name(HostId host) const {

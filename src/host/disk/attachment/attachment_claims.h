@@ -14,16 +14,14 @@ enum class Liveness : uint8_t { dead, live, unknown };
 
 class AttachmentClaims {
  public:
-  AttachmentClaims(EventLoop& loop, Volume& volume, ClientSummaryStore& summaries)
-      : loop_(loop), volume_(volume), summaries_(summaries) {}
+  AttachmentClaims(Volume& volume, ClientSummaryStore& summaries)
+      : volume_(volume), summaries_(summaries) {}
 
   Task<> acquire_claim(AdvisoryLockGuard& claim, ClientToken token, AttachmentPosition position);
   Task<Result<Liveness>> get_liveness(uint64_t disk_id, AttachmentHolder holder);
   // For an attachment of a shared disk. Its reservation is found only if `holder.is_set()`.
   Task<Result<Liveness>> get_shared_liveness(uint64_t disk_id, AttachmentHolder holder);
-  // A plain source counts as live unless check_plain_hosts() fails.
-  Task<Result<Liveness>> get_source_liveness(DiskHeader header, SharedMigration migration);
-  Task<Result<Liveness>> get_plain_writer_liveness(uint64_t disk_id, uint64_t open_number);
+  Task<Result<Liveness>> get_source_liveness(uint64_t disk_id, SharedMigration migration);
   // `state` is `read_only` or `shared`, whose claims are keyed by the token.
   Task<bool> has_token_claim(uint64_t disk_id, AttachmentState state, ClientToken token);
 
@@ -34,30 +32,14 @@ class AttachmentClaims {
   Task<Status> check_no_plain_writer(DiskHeader header);
   Task<Status> check_no_plain_vm(uint64_t disk_id);
 
-  // Returns the open number of the connected plain writer, otherwise that of the only plain client
-  // that can be the source of a migration, otherwise zero.
-  Task<uint64_t> find_plain_source(DiskHeader header);
-  // Fails unless a plain client is connected, or may be waiting for its stopped host.
-  Task<Status> check_plain_client_exists(uint64_t disk_id);
-
-  // Call it before a PlainHostRecord lists this epoch. The claim lasts as long as the epoch.
-  void claim_epoch();
-  // Fails if a plain client of the disk may have become stale.
-  Task<Status> check_plain_hosts(PlainHostRecord record);
-  // Returns the entries whose epoch is not shown to continue, or to have ended in a clean stop.
-  Task<std::vector<PlainHostEntry>> list_fenced_entries(PlainHostRecord record);
-
  private:
-  Task<bool> may_be_fenced(PlainHostEntry entry);
   Task<Result<Liveness>> get_claim_liveness(uint64_t disk_id, AttachmentHolder holder,
                                             uint64_t claim_offset);
   Task<bool> has_claim(uint64_t disk_id, uint64_t begin, uint64_t length = 1);
   std::string get_host_name(HostId host) const;
 
-  EventLoop& loop_;
   Volume& volume_;
   ClientSummaryStore& summaries_;
-  bool has_epoch_claim_ = false;
 };
 
 }  // namespace fencevol

@@ -1,4 +1,4 @@
-// The part of WriterPermit that serves the handle of an attachment, or of its plain source.
+// The part of WriterPermit that serves the handle of an attachment.
 #include "host/disk/attachment/disk_attachment.h"
 
 namespace fencevol {
@@ -19,32 +19,6 @@ Task<Status> WriterPermit::commit_predecessor_writes() {
   Status status = co_await attachment_->commit_predecessor_writes();
   start_operation();
   co_return status;
-}
-
-bool WriterPermit::is_source_writer(const AttachmentRecord& record) const {
-  return record.has_source_writer && !attachment_ && !is_stale() &&
-         record.source_open_number == state_->open_number;
-}
-
-// A later connection of the client sets `has_source_writer` again before its first write.
-Task<Status> WriterPermit::record_source_close() {
-  is_closed_ = true;
-  const auto is_open_connection = [this](const WriterPermit* permit) {
-    return !permit->is_closed_ && permit->state_->open_number == state_->open_number;
-  };
-  const Result<DiskHeader> header =
-      co_await gate_->table_.catalog_.update_header(gate_->disk_id_, [&](DiskHeader& value) {
-        if (is_source_writer(value.attachments) &&
-            std::ranges::none_of(gate_->permits_, is_open_connection)) {
-          value.attachments.has_source_writer = false;
-          ++value.writer.revision;
-        }
-      });
-  co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
-}
-
-bool WriterPermit::needs_close_record() const {
-  return is_source_writer(gate_->attachments_);
 }
 
 void WriterPermit::update_attachment() {

@@ -39,6 +39,7 @@ struct SharedMigration {
   static constexpr ClientToken plain_source_token{client_token_limit};  // No client has it.
 
   bool operator==(const SharedMigration&) const = default;
+  // As AttachmentRecord::has_plain_source().
   bool has_plain_source() const { return source.token == plain_source_token; }
 
   // Only the token is known until the source's host stops cleanly. All is zero once that token has
@@ -73,6 +74,7 @@ struct RestorePoint {
 struct AttachmentRecord {
   bool operator==(const AttachmentRecord&) const = default;
 
+  // Only release 0.3.0 creates such a successor, for `attach --from plain`.
   bool has_plain_source() const { return successor.is_set() && !is_attached; }
   const SharedMigration* find_shared_migration(ClientToken successor_token) const {
     const auto found = std::ranges::find(shared_migrations, successor_token,
@@ -81,22 +83,16 @@ struct AttachmentRecord {
   }
   // For a shrink, a rollback or a change of the policy, which makes every attachment stale.
   void reset_attachments() { *this = {.reset_count = reset_count + 1}; }
-  // For the takeover by a plain client. Only a successor of that client remains.
-  void record_plain_writer(uint64_t open_number) {
-    const bool is_source = has_plain_source() && open_number == source_open_number;
-    *this = {.successor = is_source ? successor : AttachmentHolder{},
-             .source_open_number = is_source ? source_open_number : 0,
-             .reset_count = reset_count,
-             .has_source_writer = is_source};
-  }
+  // For the takeover by a plain client.
+  void record_plain_writer() { *this = {.reset_count = reset_count}; }
 
   AttachmentHolder owner;  // It remains after a clean detach, until another client writes.
   AttachmentHolder successor;
   RestorePoint restore_point;
   bool is_attached = false;         // `owner` has not detached cleanly.
-  uint64_t source_open_number = 0;  // If has_plain_source(); zero if the source is unknown.
+  uint64_t source_open_number = 0;  // Only release 0.3.0 reads it.
   uint64_t reset_count = 0;
-  // The plain source may have uncommitted writes, which are lost if it has no writer's claim.
+  // If has_plain_source(): that source has not ended cleanly.
   bool has_source_writer = false;
   std::vector<SharedMigration> shared_migrations;
   uint64_t resumption_count = 0;  // Of `owner`, after fences.

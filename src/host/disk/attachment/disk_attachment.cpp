@@ -30,30 +30,13 @@ AttachmentHolder DiskAttachment::get_holder() const {
 }
 
 Task<Status> DiskAttachment::prepare_attach(AttachMode mode, ClientToken predecessor) {
-  const bool is_source_trusted = mode == AttachMode::from_trusted_plain;
-  plan_ = {.mode = is_source_trusted ? AttachMode::from_plain : mode, .predecessor = predecessor};
+  plan_ = {.mode = mode, .predecessor = predecessor};
   if (mode != AttachMode::read_only) {
     if (Status status = co_await own_handle_->register_writer(/*probes_readers=*/true); !status) {
       co_return status;
     }
   }
-  if (is_source_trusted) {
-    if (Status status = co_await trust_plain_clients(); !status) {
-      co_return status;
-    }
-  }
   co_return co_await test_precondition();
-}
-
-// The operator's confirmation is about the disk, so it outlasts a failure of the attach.
-Task<Status> DiskAttachment::trust_plain_clients() {
-  Result<DiskHeader> header = co_await context_.catalog.read_header(info_.id);
-  if (header) {
-    const auto entries = co_await context_.claims.list_fenced_entries(header->plain_hosts);
-    header = co_await context_.catalog.update_header(
-        info_.id, [&](DiskHeader& value) { forget_stale_plain_clients(value, entries); });
-  }
-  co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
 }
 
 // The claim precedes the header that names it, and a reader's claim precedes its test for writers.
@@ -82,8 +65,9 @@ Task<Status> DiskAttachment::test_precondition() {
   if (plan_.is_shared_migration()) {
     // As in commit_predecessor_writes(), for a predecessor that is still a successor.
     co_await context_.open_disks.commit_writes_on_all_hosts(info_.id);
+    co_return co_await inspect_shared_migrations(context_.claims, plan_);
   }
-  co_return co_await inspect_migration_source(context_.claims, plan_);
+  co_return {};
 }
 
 Task<Status> DiskAttachment::commit_attach() {
@@ -112,8 +96,7 @@ Task<Status> DiskAttachment::commit_attach() {
     is_recorded_ = true;
     update_state();
     if (header->attachments.owner != plan_.header.attachments.owner ||
-        header->attachments.has_plain_source() || plan_.is_shared_migration() ||
-        plan_.header.attachments.successor.is_set()) {
+        plan_.is_shared_migration() || plan_.header.attachments.successor.is_set()) {
       co_await context_.writers.announce_change(info_.id);
     }
     if (plan_.state == AttachmentState::owner) {
@@ -197,17 +180,11 @@ Task<Status> DiskAttachment::grant_writes() {
   co_return {};
 }
 
-// A plain source without uncommitted writes counts as live.
 Task<Result<Liveness>> DiskAttachment::get_predecessor_liveness(AttachmentRecord record) {
   AttachmentClaims& claims = context_.claims;
   if (const SharedMigration* migration = record.find_shared_migration(token_)) {
-    const Result<DiskHeader> header = co_await context_.catalog.read_header(info_.id);
-    if (!header) {
-      co_return forward_error(header);
-    }
-    Result<Liveness> liveness = co_await claims.get_source_liveness(*header, *migration);
-    // The claim may be that of a later attachment of the source's token, and `--trust-source` may
-    // have removed the entry of a plain source.
+    Result<Liveness> liveness = co_await claims.get_source_liveness(info_.id, *migration);
+    // The claim may be that of a later attachment of the source's token.
     if (const Status status = co_await refresh_record(); !status) {
       co_return forward_error(status);
     }
@@ -220,10 +197,7 @@ Task<Result<Liveness>> DiskAttachment::get_predecessor_liveness(AttachmentRecord
   if (!record.has_plain_source()) {
     co_return co_await claims.get_liveness(info_.id, record.owner);
   }
-  if (record.has_source_writer) {
-    co_return co_await claims.get_plain_writer_liveness(info_.id, record.source_open_number);
-  }
-  co_return Liveness::live;
+  co_return record.has_source_writer ? Liveness::dead : Liveness::live;
 }
 
 // A predecessor that is live after the probe has answered it, or has committed its writes at a
@@ -284,35 +258,24 @@ Task<Result<bool>> DiskAttachment::try_record_detach(DetachMode mode) {
   const AttachmentRecord& record = header->attachments;
   const bool is_undo = mode == DetachMode::undo;
   if (record.successor == get_holder()) {
-    bool is_abort = is_undo || !record.has_plain_source() || record.has_source_writer;
-    if (!is_abort) {
-      const Status has_source_ended = co_await context_.claims.check_no_plain_writer(*header);
-      is_abort = !has_source_ended;
-    }
-    if (is_abort) {
-      co_return co_await update_header(record, remove_successor);
-    }
-  } else if (record.owner != get_holder()) {
+    co_return co_await update_header(record, remove_successor);
+  }
+  if (record.owner != get_holder()) {
     co_return true;
-  } else {
-    const auto liveness = co_await context_.claims.get_liveness(info_.id, record.successor);
-    if (!liveness) {
-      co_return forward_error(liveness);
-    }
-    if (*liveness != Liveness::dead) {
-      increment_counter<"attachment.handover_by_detach">();
-      Result<bool> is_applied = co_await update_header(
-          record, [&](DiskHeader& value) { record_write_grant(value, record.successor); });
-      co_await context_.writers.announce_change(info_.id);
-      co_return is_applied;
-    }
+  }
+  const auto liveness = co_await context_.claims.get_liveness(info_.id, record.successor);
+  if (!liveness) {
+    co_return forward_error(liveness);
+  }
+  if (*liveness != Liveness::dead) {
+    increment_counter<"attachment.handover_by_detach">();
+    Result<bool> is_applied = co_await update_header(
+        record, [&](DiskHeader& value) { record_write_grant(value, record.successor); });
+    co_await context_.writers.announce_change(info_.id);
+    co_return is_applied;
   }
   const AttachmentRecord& previous = plan_.header.attachments;
   co_return co_await update_header(record, [&](DiskHeader& value) {
-    if (value.writer.grant_revision != header->writer.grant_revision) {
-      remove_successor(value);  // Its plain source has written after all.
-      return;
-    }
     record_clean_detach(value, get_holder(), position_.has_written);
     if (mode == DetachMode::restorable) {
       value.attachments.restore_point.add_token(token_, context_.volume.get_view().volume_epoch);

@@ -67,13 +67,15 @@ class DiskAttachment final : public Attachment,
   std::string find_stale_reason() const;
   void mark_stale(std::string reason);
   Task<Status> refresh_record();
-  Task<Status> trust_plain_clients();
   Task<Status> test_precondition();
   // Calls `update` if the header's record equals `expected`, and returns whether it did.
   Task<Result<bool>> update_header(AttachmentRecord expected, Callback<DiskHeader&> update);
   Task<Status> grant_writes();
   Task<Result<Liveness>> get_predecessor_liveness(AttachmentRecord record);
   Task<Result<bool>> try_record_detach(DetachMode mode);
+
+  // In resumption.cpp.
+  Task<Status> complete_plain_migration();
 
   // In shared_migration.cpp.
   Task<Status> grant_shared_writes();

@@ -62,10 +62,33 @@ Task<Status> DiskAttachment::reclaim_disk() {
       break;
     }
   }
+  if (Status status = co_await complete_plain_migration(); !status) {
+    co_return status;
+  }
   if (!is_stale() && std::exchange(position_.was_fenced, false)) {
     increment_counter<"attachment.resumed_after_fence">();
   }
   co_return check_staleness();
+}
+
+// Release 0.3.0 leaves a VM that has migrated from a plain name a successor until its first write.
+// No owner's detach can hand its disk over.
+Task<Status> DiskAttachment::complete_plain_migration() {
+  const SharedMigration* migration = gate_->get_attachments().find_shared_migration(token_);
+  bool has_source_ended = migration != nullptr && migration->has_plain_source();
+  if (is_successor() && gate_->get_attachments().has_plain_source()) {
+    const Result<DiskHeader> header = co_await context_.catalog.read_header(info_.id);
+    if (!header) {
+      co_return forward_error(header);
+    }
+    const Status writer_status = co_await context_.claims.check_no_plain_writer(*header);
+    const Status vm_status = co_await context_.claims.check_no_plain_vm(info_.id);
+    has_source_ended = writer_status && vm_status;
+  }
+  if (!has_source_ended) {
+    co_return {};
+  }
+  co_return co_await hand_over_disk();
 }
 
 }  // namespace fencevol

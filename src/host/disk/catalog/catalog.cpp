@@ -453,7 +453,7 @@ Task<Result<DiskHeader>> Catalog::record_writer(uint64_t disk_id, const WriterSt
       return;
     }
     writer.record_grant(open_number, host);
-    header.attachments.record_plain_writer(open_number);
+    header.attachments.record_plain_writer();
   });
 }
 

@@ -81,8 +81,6 @@ Task<Status> MoveSide::open_source(std::string name, MoveRecord record) {
     co_return status;
   }
   policy_ = header->writer.policy;
-  const Status plain_status = co_await context_.claims.check_plain_hosts(header->plain_hosts);
-  has_stale_plain_client_ = !plain_status;
   tracker_ = std::make_shared<ChangeTracker>(context_.layers.store.get_context().loop, entry_.size);
   reference_->get_chain().set_change_tracker(tracker_);
   co_return co_await flush_writes();  // The first pass covers the untracked modifications.
@@ -188,11 +186,7 @@ Task<BlockMask> MoveSide::find_allocated_blocks(DiskRange range) {
 }
 
 Task<Result<DiskHeader>> MoveSide::read_header() {
-  Result<DiskHeader> header = co_await catalog_.read_header(entry_.id);
-  if (header) {
-    header->plain_hosts.has_stale_client |= has_stale_plain_client_;
-  }
-  co_return header;
+  return catalog_.read_header(entry_.id);
 }
 
 Task<Status> MoveSide::commit_move() {
@@ -380,8 +374,7 @@ DiskHeader translate_header(DiskHeader header, const Volume& source, const Volum
   }
   header.early_openers = {EarlyOpeners::Count::none};
   translate_host(header.writer.host);
-  // Its epochs are those of the source. A client that moves adds its host again.
-  header.plain_hosts.entries.clear();
+  header.plain_hosts = {.has_stale_client = true};  // Its epochs are those of the source.
 
   const AttachmentRecord record = std::exchange(header.attachments, {});
   header.attachments.reset_count = record.reset_count;

@@ -2,7 +2,7 @@
 // with the epoch. MoveTable runs its tasks, and MoveService orders those of the two sides.
 #pragma once
 
-#include "host/disk/attachment/attachment_claims.h"
+#include "host/disk/access/client_summary_store.h"
 #include "host/disk/catalog/disk_maintenance.h"
 
 namespace fencevol {
@@ -15,7 +15,6 @@ struct MoveContext {
   LayerCollector& collector;
   ForeignData& foreign_data;
   ClientSummaryStore& summaries;
-  AttachmentClaims& claims;
 };
 
 // The mover holds it, so that an open on another host can ask for an abort. No disk has this id.
@@ -105,7 +104,6 @@ class MoveSide {
   Condition& exclusion_ended_;
   CatalogEntry entry_;
   DiskPolicy policy_{};
-  bool has_stale_plain_client_ = false;
   bool is_abort_requested_ = false;
   std::optional<std::vector<ClientToken>> moved_tokens_;
   std::set<uint64_t> deleted_owner_ids_;
