@@ -61,6 +61,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [metadata-repair](metadata-repair.md): Lost metadata blocks, write intents and the online repair
 - [metadata-contention](metadata-contention.md): Contention on the volume's metadata
 - [snapshot-catalog](snapshot-catalog.md): Snapshots and clones in the catalog, and merging layers
+- [request-dependencies](request-dependencies.md): Committing the metadata that a request or a merge relies on, whoever changed it
 - [snapshot-streams](snapshot-streams.md): Streams of snapshots, atomic imports, and what a backup costs the fleet
 - [disk-images](disk-images.md): Import, export and rename
 - [stale-clients](stale-clients.md): Recognizing the clients that lost writes

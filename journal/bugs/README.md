@@ -406,3 +406,9 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K964](K964-nested-dotted-keys.md): Nested dotted keys crash the configuration parser
 - [K932](K932-offline-migration.md): A second start after an offline migration displaces the running VM
 - [K936](K936-flash-device-drops-writes.md): A restart of the host, or a plain migration, drops UEFI variables
+- [K901](K901-flush-during-an-upward-merge.md): A flushed write was lost during the deletion of a cloned snapshot
+- [K902](K902-read-across-a-snapshot-deletion.md): A read returned zeros while a snapshot was created and deleted
+- [K903](K903-write-into-an-uncommitted-growth.md): A saved write beyond the former end was lost with an uncommitted growth
+- [K904](K904-token-connects-without-a-probe.md): A dead client's trim erased the saved write of a token that connected later
+- [K1150](K1150-merge-under-an-uncommitted-opaque-flag.md): A merge emptied the parent under an uncommitted opaque flag
+- [K1151](K1151-merge-into-an-uncommitted-mapping.md): A merge moved the only copy into a client's uncommitted extent

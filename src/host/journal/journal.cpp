@@ -30,6 +30,7 @@ Transaction::Transaction(Transaction&& other) noexcept
       reserved_size_(other.reserved_size_),
       record_(std::move(other.record_)),
       is_deferred_(other.is_deferred_),
+      changed_blocks_(std::move(other.changed_blocks_)),
       write_through_blocks_(std::move(other.write_through_blocks_)) {}
 
 Transaction::~Transaction() {
@@ -77,6 +78,7 @@ void Transaction::write_delta(BlockPin& pin, size_t payload_offset, ByteView dat
   encode_into(&record_[offset], delta);
   const MutableByteView block = pin.modify_bytes(*journal_->metadata_group_);
   apply_delta(delta, block);
+  changed_blocks_.push_back(delta.block);
 
   MetadataBlockHeader header = get_block_header(block);
   if (is_deferred_) {
@@ -100,6 +102,9 @@ JournalPosition Transaction::finish() {
   }
   encode_into(record_.data(), static_cast<uint32_t>(record_.size() - record_overhead));
   const JournalPosition position = journal.append_record(record_);
+  for (const BlockIndex block : changed_blocks_) {
+    journal.change_positions_[block] = position;
+  }
   if (!write_through_blocks_.empty()) {
     journal.volume_.write_through(write_through_blocks_);
   }
@@ -189,6 +194,25 @@ void Journal::replace_block(BlockPin& pin, ByteView payload, BlockState state) {
   padded.resize(metadata_payload_size);
   std::ranges::copy(padded, &block[metadata_header_size]);
   volume_.write_through(std::array{pin.get_block()});
+  // Only a flush that starts after this write reaches a position beyond the present end.
+  change_positions_[pin.get_block()] = end_position_ + 1;
+}
+
+JournalPosition Journal::get_change_position(BlockIndex first, BlockIndex last) const {
+  JournalPosition position = 0;
+  for (auto change = change_positions_.lower_bound(first);
+       change != change_positions_.end() && change->first <= last; ++change) {
+    position = std::max(position, change->second);
+  }
+  return position;
+}
+
+void Journal::record_commit(JournalPosition position) {
+  if (!is_committed(position)) {
+    committed_position_ = position;
+    std::erase_if(change_positions_,
+                  [this](const auto& change) { return is_committed(change.second); });
+  }
 }
 
 std::optional<Transaction> Journal::try_start_transaction(uint32_t size) {
@@ -258,7 +282,7 @@ void Journal::commit(JournalPosition position, Callback<> done) {
     return;
   }
   volume_.flush(*journal_group_, [this, end = end_position_, done = std::move(done)]() mutable {
-    committed_position_ = std::max(committed_position_, end);
+    record_commit(end);
     done();
   });
 }
@@ -354,7 +378,7 @@ bool Journal::try_clear_write_intent(BlockIndex block, bool writes_through) {
 // I19: a block is written in place only after its records, so those are committed as well.
 void Journal::record_checkpoint(JournalPosition position, uint64_t transaction_count) {
   replay_position_ = std::max(replay_position_, position);
-  committed_position_ = std::max(committed_position_, position);
+  record_commit(position);
   checkpointed_count_ = std::max(checkpointed_count_, transaction_count);
   grant_timer_->start_unless_pending(0s);
   schedule_checkpoint();

@@ -1,7 +1,10 @@
 // A host's metadata journal during one host epoch, and the transactions that append to it.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include <deque>
+#include <map>
 #include <set>
 
 #include "base/codec.h"
@@ -73,6 +76,7 @@ class Transaction {
   uint32_t reserved_size_;
   Bytes record_;
   bool is_deferred_ = false;
+  boost::container::small_vector<BlockIndex, 4> changed_blocks_;
   std::vector<BlockIndex> write_through_blocks_;
 };
 
@@ -94,12 +98,16 @@ class Journal {
   Task<> commit(JournalPosition position);
   JournalPosition get_end_position() const { return end_position_; }
   bool is_committed(JournalPosition position) const { return position <= committed_position_; }
+  // Returns the position whose commit() makes the cached content of the blocks from `first` to
+  // `last` durable, whichever task has changed them.
+  JournalPosition get_change_position(BlockIndex first, BlockIndex last) const;
 
   // Completes when every finished transaction is committed in place.
   Task<> write_in_place();
 
   // Replaces the exclusively pinned block by `payload` and zeros, without a journal record. The
-  // write commits in order with the transactions; write_in_place() waits for it.
+  // write commits in order with the transactions; write_in_place() and get_change_position()
+  // cover it.
   void replace_block(BlockPin& pin, ByteView payload, BlockState state = BlockState::intact);
   // For a block whose lock is about to be released, after which no checkpoint can clear its intent.
   void clear_write_intent(BlockIndex block);
@@ -122,6 +130,7 @@ class Journal {
   void release_space(uint32_t size);
   void grant_space();
   JournalPosition append_record(ByteView record);
+  void record_commit(JournalPosition position);
   void schedule_checkpoint();
   bool is_checkpoint_urgent() const;
   void start_checkpoint();
@@ -140,6 +149,8 @@ class Journal {
   std::vector<BlockPin> ring_;
   WriteIntent intent_;
   std::set<BlockIndex> intent_blocks_;  // Those whose `intent_` the next checkpoint clears.
+
+  std::map<BlockIndex, JournalPosition> change_positions_;  // Each is beyond committed_position_.
 
   JournalPosition replay_position_ = 0;
   JournalPosition committed_position_ = 0;

@@ -125,7 +125,7 @@ Task<Status> DiskIo::overwrite_lost_range(DiskWriteState& disk, PinnedExtent& ex
   const BlockMask overwritten = range.get_blocks() - partial;
   const Result<JournalPosition> position = co_await record_overwrite(
       store_, disk.disk_id, offset / extent_size, overwritten, disk.has_parent);
-  co_return position.map([&disk](JournalPosition end) { disk.mapping_position = end; });
+  co_return position.map([](JournalPosition) {});
 }
 
 Task<Status> DiskIo::write(DiskWriteState& disk, const DiskInfo& info, uint64_t offset,
@@ -321,7 +321,7 @@ Task<Result<uint64_t>> DiskIo::execute_atomic(DiskWriteState& disk, uint64_t off
       co_return forward_error(status);
     }
   }
-  co_await store_.get_journal().commit(disk.mapping_position);
+  co_await map_.commit_mappings(disk.disk_id, {offset, 1});
   co_return co_await await_callback<Result<uint64_t>>([&](auto done) {
     volume_.execute_atomic(*extent->address, offset % extent_size, std::move(operation),
                            std::move(done));

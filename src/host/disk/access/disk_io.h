@@ -29,6 +29,7 @@ class DiskIo {
                     const Cancellation& cancellation = no_cancellation);
   Task<Result<uint64_t>> execute_atomic(DiskWriteState& disk, uint64_t offset,
                                         AtomicOperation operation);
+  // Commits the mappings that ExtentMap::record_dependency() has added to `disk`, and its data.
   void flush(DiskWriteState& disk, Callback<> done);
 
   // Whether the range covers the disk's last block, and that is shorter than block_size.

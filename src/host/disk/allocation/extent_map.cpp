@@ -60,6 +60,15 @@ DataShardIndex ExtentMap::get_home_shard(uint64_t disk_id, uint64_t disk_extent)
   return (get_disk_slot(disk_id) + disk_extent / extents_per_home_shard) % geometry_.shard_count;
 }
 
+JournalPosition ExtentMap::get_change_position(uint64_t layer_id, DiskRange range) const {
+  const Journal& journal = store_.get_journal();
+  const uint64_t first = range.offset / extent_size;
+  const uint64_t last = (range.offset + range.length - 1) / extent_size;
+  return std::max(
+      journal.get_change_position(get_map_block(layer_id, first), get_map_block(layer_id, last)),
+      journal.get_change_position(get_mask_block(layer_id, first), get_mask_block(layer_id, last)));
+}
+
 Task<Result<PinnedExtent>> ExtentMap::pin_extent(uint64_t disk_id, uint64_t disk_extent,
                                                  const Cancellation& cancellation) {
   Result<BlockPin> pin = co_await store_.pin_block(
@@ -104,7 +113,6 @@ bool ExtentMap::try_map_hole(DiskWriteState& disk, uint64_t disk_extent) {
   const std::optional<JournalPosition> position = allocator_.try_allocate_extent(
       get_home_shard(disk.disk_id, disk_extent), *transaction,
       [&](VolumeExtent extent) { write_mapping(*transaction, pin, disk_extent, extent); });
-  disk.mapping_position = position.value_or(disk.mapping_position);
   return position.has_value();
 }
 
@@ -136,11 +144,7 @@ Task<Status> ExtentMap::try_map_extent(DiskWriteState& disk, uint64_t disk_exten
   const auto position = co_await allocator_.allocate_extent(
       shard, transaction,
       [&](VolumeExtent extent) { write_mapping(transaction, *pin, disk_extent, extent); });
-  if (!position) {
-    co_return forward_error(position);
-  }
-  disk.mapping_position = position->value_or(disk.mapping_position);
-  co_return {};
+  co_return position ? Status{} : forward_error(position);
 }
 
 Task<Status> ExtentMap::free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end) {
@@ -292,7 +296,7 @@ Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
     std::memcpy(&holes[(extent - begin) * sizeof(MapEntry)], &entry, sizeof(entry));
   }
   transaction.write_bytes(pin, get_map_entry_offset(begin), holes);
-  disk.mapping_position = transaction.finish();
+  transaction.finish();
   co_return next;
 }
 

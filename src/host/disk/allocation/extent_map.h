@@ -23,7 +23,7 @@ struct DiskWriteState {
 
   uint64_t disk_id = 0;
   std::shared_ptr<WriteGroup> group;     // The same for all layers of an open disk.
-  JournalPosition mapping_position = 0;  // The end of the disk's last map transaction.
+  JournalPosition mapping_position = 0;  // See ExtentMap::record_dependency().
   // Only zeroes ranges beyond the disk's size, so it may discard a damaged map block or lost data.
   bool is_truncating = false;
   bool has_parent = false;  // `disk_id` is a layer in which an absent block may be inherited.
@@ -79,6 +79,16 @@ class ExtentMap {
     return get_address(is_entry_lost(entry) ? 0 : get_mapping(entry));
   }
 
+  // I25: makes a flush of `disk` commit the present mappings of `range` in `layer_id`, whichever
+  // task has changed them. Call it before a modification of `range` is reported as finished.
+  void record_dependency(DiskWriteState& disk, uint64_t layer_id, DiskRange range) const {
+    disk.mapping_position = std::max(disk.mapping_position, get_change_position(layer_id, range));
+  }
+  // Commits those mappings at once.
+  Task<> commit_mappings(uint64_t layer_id, DiskRange range) const {
+    return store_.get_journal().commit(get_change_position(layer_id, range));
+  }
+
   // Maps a zeroed extent in place of a hole, if that needs no wait. The caller holds no pin.
   bool try_map_hole(DiskWriteState& disk, uint64_t disk_extent);
 
@@ -101,6 +111,7 @@ class ExtentMap {
     return entry == 0 ? std::nullopt : std::optional(geometry_.get_address(entry - 1));
   }
 
+  JournalPosition get_change_position(uint64_t layer_id, DiskRange range) const;
   // May leave the hole unmapped, if the extent that it waited for is gone.
   Task<Status> try_map_extent(DiskWriteState& disk, uint64_t disk_extent,
                               const Cancellation& cancellation);

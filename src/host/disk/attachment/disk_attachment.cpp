@@ -309,6 +309,12 @@ Task<Status> DiskAttachment::refresh_record() {
 
 Task<Result<std::unique_ptr<DiskHandle>>> DiskAttachment::open_handle(
     Function<bool()> is_client_closed) {
+  // I7: other clients may have disconnected since the probe of the attach.
+  Task<Status> probe = context_.open_disks.run_unless_closed(
+      context_.open_disks.probe_writers(info_.id), is_client_closed);
+  if (const Status status = co_await probe; !status) {
+    co_return forward_error(status);
+  }
   const Result<CatalogEntry> entry = co_await context_.catalog.find_export(info_.name);
   if (!entry) {
     co_return forward_error(entry);

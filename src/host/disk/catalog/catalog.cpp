@@ -68,6 +68,9 @@ Task<Result<Catalog::Location>> Catalog::locate_entry(std::string name,
     }
     for (CatalogEntry& entry : page->entries) {
       if (entry.name == name && (disk_id ? entry.id == *disk_id : !entry.is_deleted)) {
+        // I25: a crash could otherwise undo the size or the head that the caller relies on.
+        Journal& journal = store_.get_journal();
+        co_await journal.commit(journal.get_change_position(block, block));
         co_return Location{block, std::move(entry)};
       }
     }

@@ -57,6 +57,7 @@ Task<Status> discard_layer_range(DiskIo& io, uint64_t layer_id, uint64_t begin, 
   DiskWriteState disk = io.create_write_state(layer_id);
   disk.is_truncating = true;
   const Status status = co_await io.zero(disk, begin, end - begin, true, cancellation);
+  io.get_map().record_dependency(disk, layer_id, {begin, end - begin});
   co_await await_callback([&](auto done) { io.flush(disk, std::move(done)); });
   co_return status;
 }

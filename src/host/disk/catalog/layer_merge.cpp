@@ -184,6 +184,9 @@ class LayerMerge {
     co_await await_callback([this](auto done) {
       context_.open_disks.commit_writes(parent_.get_owner_id(), std::move(done));
     });
+    // I25: a modification that has not ended may have set an entry on which the batch relies.
+    context_.map.record_dependency(child_, child_.disk_id,
+                                   {batch.front().disk_extent * extent_size, 1});
     co_await await_callback([this](auto done) { context_.io.flush(child_, std::move(done)); });
   }
 

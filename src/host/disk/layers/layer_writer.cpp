@@ -43,7 +43,7 @@ Task<Result<uint64_t>> LayerWriter::execute_atomic(uint64_t offset, AtomicOperat
   if (head->has_lost_blocks) {
     co_return co_await io_.execute_atomic(head_, offset, std::move(operation));
   }
-  co_await store_.get_journal().commit(head_.mapping_position);
+  co_await io_.get_map().commit_mappings(head_.disk_id, {offset, 1});
   co_return co_await await_callback<Result<uint64_t>>([&](auto done) {
     store_.get_volume().execute_atomic(*head->address, offset % extent_size, std::move(operation),
                                        std::move(done));
@@ -203,7 +203,7 @@ Task<Status> LayerWriter::zero_part(uint64_t offset, uint32_t length, bool deall
     if (is_entry_terminal(get_map_entry(head->pin.get_bytes(), disk_extent))) {
       head->pin.unpin();
       // A concurrent trim may not have committed the opaque flag yet.
-      co_await store_.get_journal().commit(head_.mapping_position);
+      co_await io_.get_map().commit_mappings(head_.disk_id, {offset, length});
       co_return co_await io_.zero_part(head_, offset, length, !deallocate);
     }
     LayerLookup ancestors(store_);
@@ -299,10 +299,10 @@ Task<Status> LayerWriter::hide_ancestors(uint64_t begin, uint64_t end) {
     increment_counter<"layers.opaque_entries_set">();
     transaction.write_bytes(*pin, get_map_entry_offset(begin),
                             {reinterpret_cast<const uint8_t*>(entries.data()), size});
-    head_.mapping_position = transaction.finish();
+    transaction.finish();
   }
   // This includes the flags that a concurrent trim has just set.
-  co_await store_.get_journal().commit(head_.mapping_position);
+  co_await io_.get_map().commit_mappings(head_.disk_id, {begin * extent_size, 1});
   co_return {};
 }
 

@@ -67,9 +67,11 @@ PinnedExtent OpenChain::try_pin_head(uint64_t offset, size_t length) {
   if (change_tracker_ || !has_only_whole_blocks(offset, length) || get_chain().is_read_only) {
     return {};
   }
-  PinnedExtent extent = map_.try_pin_mapped_extent(*current_->head, offset / extent_size);
-  publish_mapping(*current_->head);
-  return extent;
+  return map_.try_pin_mapped_extent(*current_->head, offset / extent_size);
+}
+
+void OpenChain::record_dependency(const State& state, DiskRange range) {
+  map_.record_dependency(disk_, state.head->disk_id, range);
 }
 
 bool OpenChain::prefetch(uint64_t offset, size_t length, PrefetchOptions options) {
@@ -80,24 +82,35 @@ bool OpenChain::prefetch(uint64_t offset, size_t length, PrefetchOptions options
   });
 }
 
+// I25: a merge may have moved the blocks of a replaced chain into a head that this chain lacks.
+template <class Factory>
+std::invoke_result_t<Factory, OpenChain::State&> OpenChain::run_query(Factory create_query) {
+  while (true) {
+    const StatePointer state = current_;
+    auto result = co_await create_query(*state);
+    if (state == current_) {
+      co_return result;
+    }
+    increment_counter<"layers.query_repeated">();
+  }
+}
+
 Task<Status> OpenChain::read(uint64_t offset, MutableByteView output) {
-  const StatePointer state = current_;
-  Task<Status> task =
-      is_plain_ ? io_.read(disk_.disk_id, offset, output) : state->reader.read(offset, output);
-  co_return co_await task;
+  return run_query([=, this](State& state) {
+    return is_plain_ ? io_.read(disk_.disk_id, offset, output) : state.reader.read(offset, output);
+  });
 }
 
 Task<Status> OpenChain::verify_stored_range(uint64_t offset, uint64_t length) {
-  const StatePointer state = current_;
-  Task<Status> task = is_plain_ ? io_.verify_stored_range(disk_.disk_id, offset, length)
-                                : state->reader.verify_stored_range(offset, length);
-  co_return co_await task;
+  return run_query([=, this](State& state) {
+    return is_plain_ ? io_.verify_stored_range(disk_.disk_id, offset, length)
+                     : state.reader.verify_stored_range(offset, length);
+  });
 }
 
 Task<Result<std::vector<AllocationRun>>> OpenChain::get_allocation(uint64_t offset,
                                                                    uint64_t length) {
-  const StatePointer state = current_;
-  co_return co_await state->reader.get_allocation(offset, length);
+  return run_query([=](State& state) { return state.reader.get_allocation(offset, length); });
 }
 
 Task<Status> OpenChain::write(const DiskInfo& info, uint64_t offset, ByteView data,
@@ -145,7 +158,7 @@ Task<Result<Value>> OpenChain::run_modification(StatePointer state, DiskRange ra
   if (tracker) {
     tracker->record_change(range);
   }
-  publish_mapping(*state->head);
+  record_dependency(*state, range);
   modifications_.finish_modification(generation);
   co_return result;
 }

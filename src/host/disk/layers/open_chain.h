@@ -1,5 +1,6 @@
 // The chain of layers of a disk that this host has open. Every request of a client enters here, and
-// uses the chain of the moment at which its task starts.
+// uses the chain of the moment at which its task starts. I25: each path of a modification records
+// the mappings that it depends on, and a query is repeated if its chain has been replaced.
 #pragma once
 
 #include "host/disk/access/modification_tracker.h"
@@ -39,21 +40,23 @@ class OpenChain {
         offset / extent_size, BlockMask::make_covering(offset % extent_size, length));
   }
   PinnedExtent try_pin_for_write(uint64_t offset, size_t length) {
-    if (is_direct_) [[likely]] {
-      return map_.try_pin_mapped_extent(disk_, offset / extent_size);
-    }
-    return try_pin_head(offset, length);
+    PinnedExtent extent = is_direct_ ? map_.try_pin_mapped_extent(disk_, offset / extent_size)
+                                     : try_pin_head(offset, length);
+    record_dependency(*current_, {offset, length});
+    return extent;
   }
   // As ExtentMap::find_address(). Returns nothing for a disk with layers or a tracker.
   std::optional<ExtentAddress> find_address(uint64_t offset) const {
     return is_direct_ ? map_.find_address(disk_.disk_id, offset / extent_size) : std::nullopt;
   }
-  // As find_address(), but first maps an extent in place of a hole, if that needs no wait.
+  // As find_address(), for a write. First maps an extent in place of a hole, if that needs no wait.
   std::optional<ExtentAddress> find_or_map_address(uint64_t offset) {
-    const std::optional<ExtentAddress> address = find_address(offset);
-    return address || !is_direct_ || !map_.try_map_hole(disk_, offset / extent_size)
-               ? address
-               : find_address(offset);
+    std::optional<ExtentAddress> address = find_address(offset);
+    if (!address && is_direct_ && map_.try_map_hole(disk_, offset / extent_size)) {
+      address = find_address(offset);
+    }
+    record_dependency(*current_, {offset, 1});
+    return address;
   }
   // As Volume::prefetch(), for a range within one extent, in each layer whose mapping is cached.
   bool prefetch(uint64_t offset, size_t length, PrefetchOptions options);
@@ -90,9 +93,10 @@ class OpenChain {
   template <class Value>
   Task<Result<Value>> run_modification(StatePointer state, DiskRange range, bool reads_ancestors,
                                        Task<Result<Value>> task);
-  void publish_mapping(const DiskWriteState& head) {
-    disk_.mapping_position = std::max(disk_.mapping_position, head.mapping_position);
-  }
+  // Runs `create_query(state)` until `state` is still the current one at its end.
+  template <class Factory>
+  std::invoke_result_t<Factory, State&> run_query(Factory create_query);
+  void record_dependency(const State& state, DiskRange range);
 
   DiskIo& io_;
   ExtentMap& map_;
