@@ -2,7 +2,7 @@
 """Times the attachment commands, and the I/O pause of handovers, on a new local cluster.
 
 A pause lasts from the reply to the source's last write, which is not flushed, until the reply to
-the destination's first write. Of concurrent handovers, the slowest counts.
+the destination's first write, which follows `fencevol handover`.
 """
 
 import argparse
@@ -62,6 +62,7 @@ class Migration:
             destinations = self.open_disks(stack)
             write_concurrently(sources, data[:BLOCK_SIZE], 0)
             with self.record_duration("pause"):
+                self.run_on_host(self.host_index, "handover", self.token)
                 write_concurrently(destinations, data[BLOCK_SIZE:], BLOCK_SIZE)
             if any(handle.pread(len(data), 0) != data for handle in destinations):
                 raise RuntimeError("a destination has read wrong data")

@@ -6,6 +6,37 @@ Model testers lost saved writes through libvirt with no fault, or with one ordin
 loss had one form: the host or the hook inferred what a process was from its requests, and granted it a disk. The rule since then is that **a guess
 about a process may refuse or slow a request, but never grants a disk**.
 
+## A detach states its reason
+
+Release 0.3.0 handed a disk over at a successor's first write, and at any detach of the owner, and took any clean detach for a save.
+
+| Option | Result |
+|---|---|
+| Hand over at the first write, unless the owner has written since the successor first read | The source also writes during a correct migration. Nothing tells the host when the memory was copied |
+| Run `handover` from a hook of the destination | libvirt calls none between the last page and `cont` |
+| React to libvirt's lifecycle events, or read its status XML | Events can be missed, and that file is private |
+| A write counter in the saved image, instead of a restore point | No hook runs before a save |
+| The source's hook passes the reason at `release`, and a successor's write waits | Chosen. libvirt 9.0 has the reason only in the domain's log |
+
+`models/attachments.pml` has a source that continues after its memory was copied, and a successor that resumes. It holds in 13.9 million states, and
+fails with each of the three former rules, and without the test in a successor's reads.
+
+- A waiting write does not test for a lost owner. That test fences a silent host, and would end a VM whose source's host is only restarting.
+- The wait polls the header every 5 ms, because nobody announces the end of a shared disk's source.
+- The entry of a shared migration precedes its claim, so another attach could remove it as dead. That once only lost a test, but would now let the
+  successor write. The attach therefore confirms its entry after the claim.
+- No stored format changes. A host of release 0.3.0 cannot decode the new request, and the command then sends the old one, which does what both reasons
+  need. The new hook thus works before the host's restart, with the former risks.
+
+| Cost, on a machine with a load of 100 on 32 cores | Before | After |
+|---|---|---|
+| Wait of the first write after a libvirt migration, until `virsh` exits; 8 migrations | Not measured; a handover took 3 to 4 ms on an idle machine | 0.39 to 0.51 s |
+| A successor's cached read of 4 KiB; medians of three alternating runs | 0.05 to 0.09 ms | 0.23 to 0.28 ms |
+| `fencevol handover` and the first write, likewise | 27 to 32 ms | 27 to 29 ms |
+
+An upgrade was run once with two libvirt daemons: the new hook on two, one and no hosts of release 0.3.0, and back to those. Domains with tokens
+migrated, and were saved and restored, in each of the first three states. Those with plain names, or that had migrated from them, continued.
+
 ## Plain names neither migrate nor restore
 
 | Option | Result |

@@ -400,11 +400,14 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K780](K780-inactive-destination-cannot-migrate.md): A destination that has not yet run cannot migrate again
 - [K790](K790-reset-during-move.md): an unfinished copy becomes the disk after a reset
 - [K930](K930-apparmor-denies-the-hook.md): On Debian 12, the hook's installation makes libvirt kill every VM
+- [K931](K931-resumed-source-is-overwritten.md): The destination overwrites the saved writes of a source that libvirt has resumed
 - [K960](K960-settlement-after-a-fence.md): A host crashes if it is fenced while it settles a move
 - [K961](K961-disabled-avx.md): Every node and command dies of SIGILL if the kernel has not enabled AVX
 - [K962](K962-planted-files.md): `key generate` and `cluster up` write through a planted file
 - [K964](K964-nested-dotted-keys.md): Nested dotted keys crash the configuration parser
 - [K932](K932-offline-migration.md): A second start after an offline migration displaces the running VM
+- [K933](K933-copy-storage-migration.md): `migrate --copy-storage-all` reverts saved writes
+- [K935](K935-restore-of-a-changed-disk.md): Three restores are accepted although a disk has changed
 - [K936](K936-flash-device-drops-writes.md): A restart of the host, or a plain migration, drops UEFI variables
 - [K901](K901-flush-during-an-upward-merge.md): A flushed write was lost during the deletion of a cloned snapshot
 - [K902](K902-read-across-a-snapshot-deletion.md): A read returned zeros while a snapshot was created and deleted
@@ -412,3 +415,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K904](K904-token-connects-without-a-probe.md): A dead client's trim erased the saved write of a token that connected later
 - [K1150](K1150-merge-under-an-uncommitted-opaque-flag.md): A merge emptied the parent under an uncommitted opaque flag
 - [K1151](K1151-merge-into-an-uncommitted-mapping.md): A merge moved the only copy into a client's uncommitted extent
+- [K946](K946-migration-leaves-a-stale-guest.md): A migration succeeds, and leaves a stale guest
+- [K1174](K1174-plain-source-after-a-rollback.md): After a rollback, `attach --from plain` accepts a stale source

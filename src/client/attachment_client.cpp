@@ -18,7 +18,14 @@ Status discard_tokens(const AttachmentReply& reply) {
 }  // namespace
 
 Result<ClientToken> AttachmentClient::attach_disks(const AttachRequest& request) const {
-  const AttachmentReply reply = send_request(request);
+  AttachmentReply reply = send_request(request);
+  // A host of release 0.3.0, which runs until its restart, has no restore points for readers.
+  if (!reply && reply.error().code == ErrorCode::invalid_argument &&
+      request.mode == AttachMode::read_only && request.predecessor != ClientToken{}) {
+    AttachRequest reader_request = request;
+    reader_request.predecessor = {};
+    reply = send_request(reader_request);
+  }
   if (!reply || reply->size() != 1) {
     return reply ? make_malformed_reply_error() : forward_error(reply);
   }
@@ -30,8 +37,17 @@ Status AttachmentClient::hand_over_disks(const std::string& client) const {
 }
 
 Status AttachmentClient::detach_disks(const std::string& client,
-                                      const std::vector<std::string>& disk_names) const {
-  return discard_tokens(send_request(DetachRequest{client, disk_names}));
+                                      const std::vector<std::string>& disk_names,
+                                      DetachReason reason) const {
+  const DetachRequest request{client, disk_names};
+  if (reason != DetachReason::ended) {
+    const AttachmentReply reply = send_request(DetachWithReasonRequest{request, reason});
+    // A host of release 0.3.0 cannot decode it. Its detach hands over, or else permits a restore.
+    if (reply || reply.error().code != ErrorCode::protocol_violation) {
+      return discard_tokens(reply);
+    }
+  }
+  return discard_tokens(send_request(request));
 }
 
 Status AttachmentClient::disconnect_disk(const std::string& client,

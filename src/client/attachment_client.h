@@ -20,8 +20,8 @@ class AttachmentClient {
   // In these four, `client` is a token or an alias. After a timeout, the first two continue in the
   // host.
   Status hand_over_disks(const std::string& client) const;
-  Status detach_disks(const std::string& client,
-                      const std::vector<std::string>& disk_names = {}) const;
+  Status detach_disks(const std::string& client, const std::vector<std::string>& disk_names = {},
+                      DetachReason reason = DetachReason::ended) const;
   Status disconnect_disk(const std::string& client, const std::string& disk_name) const;
   Result<std::vector<TokenStatus>> list_tokens(const std::string& client = "") const;
 

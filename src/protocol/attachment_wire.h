@@ -25,7 +25,7 @@ enum class AttachMode : uint8_t {
 struct AttachRequest {
   std::vector<std::string> disk_names;
   AttachMode mode{};
-  ClientToken predecessor{};  // For AttachMode::after and AttachMode::from_token.
+  ClientToken predecessor{};  // For `after` and `from_token`. It makes `read_only` a restore.
   std::string client;         // If it is empty, the host creates a token.
   std::string alias;          // Of the new token; may be empty.
 };
@@ -39,6 +39,18 @@ struct DetachRequest {
   std::vector<std::string> disk_names;  // If it is empty, the token ends with all its attachments.
 };
 
+enum class DetachReason : uint8_t {
+  ended,     // The successors become stale, and the token permits no restore.
+  migrated,  // The successors get their handover.
+  saved      // As `ended`, but `attach --after` accepts the token.
+};
+
+// A DetachRequest alone has DetachReason::ended.
+struct DetachWithReasonRequest {
+  DetachRequest detach;
+  DetachReason reason{};
+};
+
 struct ListTokensRequest {
   std::string client;  // If it is empty, all tokens are listed.
 };
@@ -49,8 +61,9 @@ struct DisconnectRequest {
   std::string disk_name;
 };
 
-using AttachmentRequest = std::variant<AttachRequest, HandoverRequest, DetachRequest,
-                                       ListTokensRequest, DisconnectRequest>;
+using AttachmentRequest =
+    std::variant<AttachRequest, HandoverRequest, DetachRequest, ListTokensRequest,
+                 DisconnectRequest, DetachWithReasonRequest>;
 
 // The values are part of the client registry's format.
 enum class AttachmentState : uint8_t { stale, owner, successor, read_only, shared };

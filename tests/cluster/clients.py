@@ -193,10 +193,10 @@ def assert_refused_after_reconnect(client: QemuClient, host: Node) -> None:
 
 
 def start_waiting_write(host: Node, write: Callable[..., Any], *arguments: Any) -> Future[Any]:
-    """Calls `write` in a thread, and returns once it waits on `host` for a connected writer."""
+    """Calls `write` in a thread, and returns once it waits on `host` for another client."""
 
     def count_waits() -> int:
-        return host.read_log().count("waits for its connected writer")
+        return host.read_log().count(" waits for its ")
 
     wait_count, executor = count_waits(), ThreadPoolExecutor(1)
     future = executor.submit(write, *arguments)

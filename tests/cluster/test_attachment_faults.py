@@ -104,6 +104,7 @@ def test_attachment_that_is_displaced_during_a_stop_does_not_resume(cluster, ser
     host.stop_process()
     options = {"force": ["--force"], "migration": ["--from", old], "reader": []}[mode]
     new = attach_disks(other_host, *options, disk)
+    run_on_host(other_host, "handover", new)
     run_qemu_io(other_host, f"/{new}/{disk}", f"read -P {mode != 'reader':d} 0 4k", "write 0 4k")
     run_on_host(other_host, "detach", new)
     host.start_process()
@@ -111,22 +112,29 @@ def test_attachment_that_is_displaced_during_a_stop_does_not_resume(cluster, ser
     assert "live owner" in run_refused(other_host, "attach", "--from", old, disk)
 
 
-@pytest.mark.parametrize("trigger", ["handover", "write", "flush", "detach"])
+@pytest.mark.parametrize("trigger", ["handover", "read", "block_status", "flush", "detach"])
 def test_successor_is_stale_after_its_owner_has_lost_a_write(cluster, trigger):
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
     old = attach_disks(host, disk)
     new = attach_disks(other_host, "--from", old, disk)
     source = connect_handle(host, f"/{old}/{disk}")
-    destination = connect_handle(other_host, f"/{new}/{disk}")
+    destination = nbd.NBD()
+    destination.add_meta_context("base:allocation")
+    destination.connect_uri(other_host.get_uri(f"/{new}/{disk}"))
     source.pwrite(b"lost", 0)
     host.kill_process()
     if trigger == "detach":
         remove_crash_log(cluster, host)
         host.start_process()
-        run_on_host(host, "detach", old)
+        run_on_host(host, "detach", "--migrated", old)
     elif trigger != "handover":
-        with pytest.raises(nbd.Error):
-            destination.flush() if trigger == "flush" else destination.pwrite(b"next", 4096)
+        requests = {
+            "read": lambda: destination.pread(4, 0),
+            "block_status": lambda: destination.block_status(4096, 0, lambda *_: 0),
+            "flush": destination.flush,
+        }
+        with pytest.raises(nbd.Error, match="Input/output error"):
+            requests[trigger]()
     assert "may have lost writes" in run_refused(other_host, "handover", new)
 
 
@@ -260,6 +268,7 @@ def test_vm_migrates_twice_between_storage_daemons_that_keep_running(cluster):
             vm = stack.enter_context(Vm(daemons[-1], "root", *(INCOMING if vms else [])))
             if vms:
                 assert vms[-1].migrate_to(vm, cluster.scratch_directory / f"{index}.sock")
+                run_on_host(host, "handover", tokens[-1])
             assert vm.run_request(f"read -P {index} 4k 4k")
             assert vm.run_request(f"write -P {index + 1} 4k 4k")
             for former_daemon in daemons[:-1]:

@@ -33,7 +33,7 @@ def assert_stale(handle):
 def write_and_detach(host, disk, *options):
     token = attach_disks(host, *options, disk)
     run_qemu_io(host, f"/{token}/{disk}", "write 0 4k")
-    run_on_host(host, "detach", token)
+    run_on_host(host, "detach", "--saved", token)
     return token
 
 
@@ -72,7 +72,7 @@ def test_one_of_concurrent_attaches_succeeds(shared_cluster, disk):
     run_qemu_io(host, f"/{result.stdout.strip()}/{disk}", "write 0 4k")
 
 
-@pytest.mark.parametrize("trigger", ["handover", "write", "detach"])
+@pytest.mark.parametrize("trigger", ["handover", "detach"])
 def test_successor_becomes_the_owner(host, second_host, disk, trigger):
     old = attach_disks(host, disk)
     new = attach_disks(second_host, "--from", old, disk)
@@ -85,12 +85,10 @@ def test_successor_becomes_the_owner(host, second_host, disk, trigger):
             destination.flush()
             source.pwrite(b"old2", 0)
             assert get_states(second_host, new) == {disk: "successor"}
-            if trigger == "write":
-                destination.pwrite(b"new1", 4)
-            elif trigger == "handover":
+            if trigger == "handover":
                 run_on_host(second_host, "handover", new)
             else:
-                run_on_host(host, "detach", old)
+                run_on_host(host, "detach", "--migrated", old)
             assert get_states(second_host, new) == {disk: "owner"}
             assert_stale(source)
             run_on_host(second_host, "handover", new)
@@ -152,7 +150,7 @@ def test_restore_is_refused_after_a_change(shared_cluster, host, disk, change):
 def test_restore_is_refused_on_another_disk_or_policy(shared_cluster, host, change, is_shared):
     disks = [shared_cluster.create_disk(is_shared=is_shared) for _ in range(2)]
     saved = attach_disks(host, *disks)
-    run_on_host(host, "detach", saved)
+    run_on_host(host, "detach", "--saved", saved)
     if change == "policy":
         policy = "--single-writer" if is_shared else "--shared"
         shared_cluster.run_cli("disk", "set", disks[0], policy)
@@ -169,13 +167,13 @@ def test_restore_is_refused_on_another_disk_or_policy(shared_cluster, host, chan
 @pytest.mark.parametrize("writer", ["same_token", "other_token"])
 def test_restore_is_refused_if_the_token_has_attached_the_disk_again(host, disk, writer):
     saved = attach_disks(host, disk)
-    run_on_host(host, "detach", saved, disk)
+    run_on_host(host, "detach", "--saved", saved, disk)
     if writer == "other_token":
         write_and_detach(host, disk)
     attach_disks(host, "--token", saved, disk)
     if writer == "same_token":
         run_qemu_io(host, f"/{saved}/{disk}", "write -P 2 0 4k")
-    run_on_host(host, "detach", saved)
+    run_on_host(host, "detach", "--saved", saved)
     assert "may not match" in run_refused(host, "attach", "--after", saved, disk)
 
 

@@ -7,7 +7,6 @@ import pytest
 from attachments import attach_export, attach_successor, hand_over_export
 from clients import open_disk, run_qemu_io
 from harness import MIB, run_command
-from test_hidden_clients import start_relay
 from test_second_starts import INCOMING, Vm
 
 DEVICE = ["-machine", "pc", "-m", "32", "-device", "virtio-blk,drive=top,share-rw=on"]
@@ -88,66 +87,6 @@ def test_vm_with_a_probed_luks_image_migrates(shared_cluster, tmp_path):
             assert source.migrate_to(destination, shared_cluster.scratch_directory / disk)
             hand_over_export(hosts[1], exports[1])
             assert destination.run_request("write 0 4k", "top")
-
-
-@pytest.mark.parametrize(
-    ("graph", "size"),
-    [
-        (LUKS_GRAPH, 528 * 1024),
-        (LUKS_GRAPH, 2 * MIB),
-        (f"driver=raw,size={MIB},file=root", MIB),
-        (f"driver=raw,offset=4096,size={MIB},file=root", MIB),
-        (f"driver=copy-on-read,file.driver=raw,file.size={MIB},file.file=root", MIB),
-    ],
-    ids=["luks", "luks_in_several_requests", "size", "offset", "filter"],
-)
-def test_flash_device_in_a_part_of_a_disk_migrates(
-    shared_cluster, tmp_path, graph, size
-):
-    """K626."""
-    cluster = shared_cluster
-    is_luks = graph == LUKS_GRAPH
-    disk = create_luks_disk(cluster, tmp_path, size) if is_luks else cluster.create_disk()
-    assert can_write_flash_after_migration(cluster, disk, graph)
-
-
-@pytest.mark.parametrize("relay", ["socat", "storage_daemon"])
-def test_flash_device_migrates_by_token_behind_a_relay(cluster, relay):
-    hosts, disk = cluster.hosts, cluster.create_disk(size=2 * MIB)
-    options = make_flash_options(cluster, disk, "driver=raw,file=root")
-    exports = make_export_names(cluster, disk)
-    with (
-        start_relay(cluster, relay, hosts[0], exports[0]) as source_export,
-        start_relay(cluster, relay, hosts[1], exports[1]) as destination_export,
-        Vm(*source_export, *options) as source,
-        Vm(*destination_export, *options, *INCOMING) as destination,
-    ):
-        assert source.run_request("write -P 1 4k 512", "top")
-        assert source.migrate_to(destination, cluster.scratch_directory / disk)
-        assert destination.run_request("write -f -P 2 8k 512", "top")
-        assert destination.run_request("read -P 2 8k 512", "top")
-
-
-def make_flash_options(cluster, disk, graph):
-    firmware = cluster.scratch_directory / f"firmware-{disk}"
-    firmware.write_bytes(b"\xf4" * 65536)  # Every instruction is HLT.
-    return [
-        "-object", SECRET, "-blockdev", f"node-name=top,{graph}",
-        "-blockdev", f"driver=file,node-name=firmware,read-only=on,filename={firmware}",
-        "-machine", "q35,pflash0=firmware,pflash1=top", "-m", "16",
-    ]
-
-
-def can_write_flash_after_migration(cluster, disk, graph):
-    options = make_flash_options(cluster, disk, graph)
-    exports = make_export_names(cluster, disk)
-    with Vm(cluster.hosts[0], exports[0], *options) as source:
-        with Vm(cluster.hosts[1], exports[1], *options, *INCOMING) as destination:
-            assert source.run_request("write -P 1 4k 512", "top")
-            assert source.migrate_to(destination, cluster.scratch_directory / disk)
-            assert destination.get_status() == "running"  # It has rewritten the device.
-            source.kill_process()
-            return destination.run_request("write -P 2 8k 512", "top")
 
 
 def test_destination_flushes_before_its_activation(shared_cluster):

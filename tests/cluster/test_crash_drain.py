@@ -11,7 +11,8 @@ import nbd
 import pytest
 
 from attachments import (
-    attach_disks, get_states, open_refused_export, remove_crash_log, run_on_host, run_refused
+    attach_disks, get_states, hand_over_export, open_refused_export, remove_crash_log, run_on_host,
+    run_refused,
 )
 from clients import QemuClient, connect_handle, open_disk, run_qemu_io
 from harness import FENCEVOL, KIB, MIB, wait_until
@@ -151,7 +152,7 @@ def test_only_attachments_without_an_obstacle_resume(cluster):
         "owner": None,
         "reader": None,
         "migrated": None,
-        "successor": "no handover",
+        "successor": None,
         "shared": "its disk is shared",
     }
     exports, handles = {}, []
@@ -161,6 +162,7 @@ def test_only_attachments_without_an_obstacle_resume(cluster):
         if case in ("migrated", "successor"):
             options = ["--from", attach_disks(other_host, disk)]
         exports[case] = f"/{attach_disks(host, *options, disk)}/{disk}"
+    hand_over_export(host, exports["migrated"])
     for case, export in exports.items():
         handles.append(connect_handle(host, export))
         if case not in ("reader", "successor"):
@@ -170,7 +172,8 @@ def test_only_attachments_without_an_obstacle_resume(cluster):
         if reason:
             assert reason in open_refused_export(host, exports[case]), case
         else:
-            assert read_block(host, exports[case]) == (bytes(4096) if case == "reader" else DATA)
+            expected = bytes(4096) if case in ("reader", "successor") else DATA
+            assert read_block(host, exports[case]) == expected
 
 
 @pytest.mark.parametrize("is_lock_first", [False, True])

@@ -264,7 +264,7 @@ def test_moved_attachment_survives_a_crash_and_migrates(cluster):
     assert "stale" in open_refused_export(source, export)
     verify_disk(destination, successor, b"\1" * 4096 + b"\2" * 4096)
 
-    run_on_host(destination, "detach", get_token(successor))
+    run_on_host(destination, "detach", "--saved", get_token(successor))
     move_disk(cluster, 1)
     assert "saved" in run_refused(source, "attach", "--after", get_token(export), "vm")
     attach_export(source, "vm", "--after", get_token(successor))

@@ -12,7 +12,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from attachments import attach_export, get_token, remove_crash_log
+from attachments import attach_export, get_token, hand_over_export, remove_crash_log
 from clients import (
     QemuClient, assert_refused_after_reconnect, connect_handle, run_qemu_io
 )
@@ -204,6 +204,7 @@ def test_guest_behind_a_daemon_migrates_while_its_earlier_sources_exist(shared_c
             if source:
                 assert source.run_request(f"write -P {index} 4k 4k")
                 assert source.migrate_to(vm, cluster.scratch_directory / f"{name}.sock")
+                hand_over_export(host, export)
                 assert vm.run_request(f"read -P {index} 4k 4k") and vm.run_request("write 0 4k")
                 source.resume_after_migration()
                 assert not source.run_request("write 4k 4k")

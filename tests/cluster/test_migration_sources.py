@@ -27,7 +27,7 @@ def create_source(cluster, is_shared):
 
 
 @for_each_policy
-@pytest.mark.parametrize("trigger", ["handover", "write", "flush", "migration"])
+@pytest.mark.parametrize("trigger", ["handover", "read", "flush", "migration"])
 @pytest.mark.parametrize("has_written", [False, True])
 def test_successor_is_stale_after_its_source_has_lost_a_write(
     cluster, is_shared, trigger, has_written
@@ -45,7 +45,7 @@ def test_successor_is_stale_after_its_source_has_lost_a_write(
         assert "live owner" in run_refused(other_host, "attach", "--from", new, disk)
     elif trigger != "handover":
         with pytest.raises(nbd.Error):
-            destination.flush() if trigger == "flush" else destination.pwrite(DATA, 4096)
+            destination.flush() if trigger == "flush" else destination.pread(4, 0)
     assert "may have lost writes" in run_refused(other_host, "handover", new)
     assert get_states(other_host, new) == {disk: "stale"}
 
@@ -63,9 +63,10 @@ def test_successor_continues_after_the_clean_end_of_its_source(cluster, is_share
     source.pwrite(DATA, 0)
     if ending == "stop":
         host.stop_process()
+        run_on_host(other_host, "handover", new)
     else:
         source.shutdown()
-        run_on_host(host, "detach", old)
+        run_on_host(host, "detach", "--migrated", old)
     if ending == "exit_and_crash":
         host.kill_process()
     other_host.restart_process()
@@ -95,10 +96,10 @@ def test_second_attach_of_a_token_does_not_replace_its_crashed_source(cluster):
     host.start_process()
     run_on_host(host, "detach", old, disk)
     attach_disks(host, "--token", old, disk)
-    assert "may have lost writes" in run_refused(other_host, "handover", new)
+    assert "without a handover" in run_refused(other_host, "handover", new)
 
 
-def test_broken_connection_of_a_shared_source_loses_no_write(cluster):
+def test_broken_connection_of_a_shared_source_hands_nothing_over(cluster):
     (host, other_host), (disk, export, old) = cluster.hosts, create_source(cluster, True)
     new = attach_disks(other_host, "--from", old, disk)
     with RawClient(host) as client:
@@ -106,7 +107,8 @@ def test_broken_connection_of_a_shared_source_loses_no_write(cluster):
         client.send_request(COMMAND_WRITE, 0, len(DATA), DATA)
         assert client.receive_error() == 0
     wait_until(lambda: get_states(host, old) == {disk: "stale"}, "the source is stale")
-    run_qemu_io(other_host, f"/{new}/{disk}", "write 4k 4k", "read -P 1 0 4k")
+    assert "is stale" in run_refused(other_host, "handover", new)
+    run_qemu_io(other_host, disk, "read -P 1 0 4k")
 
 
 def test_migrations_of_a_shared_disk_are_limited_to_live_ones(cluster):

@@ -169,7 +169,7 @@ def test_attach_that_fails_in_one_pair_changes_no_other(cluster, taken_pair):
     host, other_host = cluster.hosts
     free_disk = DISKS[1 - taken_pair]
     saved_token = attach_disks(host, free_disk)
-    run_on_host(host, "detach", saved_token)
+    run_on_host(host, "detach", "--saved", saved_token)
     owner = attach_disks(other_host, DISKS[taken_pair])
     assert owner in run_refused(host, "attach", *DISKS)
     assert list_attachments(host) == []

@@ -6,7 +6,7 @@ import signal
 import nbd
 import pytest
 
-from attachments import attach_export, get_token, run_on_host
+from attachments import attach_export, get_token, hand_over_export, run_on_host
 from clients import QemuClient, connect_handle, open_disk, run_qemu_io
 from test_hidden_clients import start_socat
 from test_second_starts import INCOMING, Vm
@@ -91,5 +91,6 @@ def test_migration_from_socat_continues_across_reconnects(cluster):
                 disconnect_source()
                 assert source.run_request("write -P 1 4k 4k")
             assert source.migrate_to(destination, cluster.scratch_directory / "migration.sock")
+            hand_over_export(other_host, successor_export)
             assert destination.run_request("write -f -P 2 4k 4k")
     run_qemu_io(other_host, disk, "read -P 2 4k 4k")

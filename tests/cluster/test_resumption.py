@@ -54,7 +54,7 @@ def test_qemu_resumes_with_a_write_that_it_sent_during_the_pause(unstarted_clust
             assert client.run_request(f"read -P {pattern} 0 4k")
             assert client.run_request(f"read -P {pattern + 1} 8k 4k")
         assert f"token {token}" in run_refused(other_host, "attach", disk)
-    run_on_host(host, "detach", token)
+    run_on_host(host, "detach", "--saved", token)
     attach_disks(other_host, "--after", token, disk)
 
 
@@ -66,7 +66,7 @@ def test_only_attachments_without_an_obstacle_resume(cluster):
         "reader": None,
         "unflushed": "had unsaved writes",
         "shared": "its disk is shared",
-        "successor": "no handover",
+        "successor": None,
         "attached": "has passed to token",
         "written": "has passed to another client",
         "opened_by_a_vm": "a VM without a token",
@@ -74,6 +74,7 @@ def test_only_attachments_without_an_obstacle_resume(cluster):
         "deleted": "deleted or renamed",
     }
     disks = {case: cluster.create_disk(is_shared=case == "shared") for case in expected_reasons}
+    written_cases = ("flushed", "disconnected")
     exports, handles = {}, {}
     for case, disk in disks.items():
         options = ["--read-only"] if "reader" in case else []
@@ -97,7 +98,8 @@ def test_only_attachments_without_an_obstacle_resume(cluster):
                 assert reason in open_refused_export(host, exports[case]), case
             else:
                 with open_disk(host, exports[case]) as handle:
-                    assert handle.pread(4, 0) == (bytes(4) if case == "reader" else DATA[:4]), case
+                    expected = DATA[:4] if case in written_cases else bytes(4)
+                    assert handle.pread(4, 0) == expected, case
     # The connections that were open have ended, with an error reply only if they were stale.
     for case, is_open in (("flushed", False), ("unflushed", True)):
         with pytest.raises(nbd.Error):

@@ -76,7 +76,7 @@ def test_clone_export_and_rollback_have_the_snapshots_content(shared_cluster, ho
     assert (entry["name"], entry["clones"], entry["state"]) == ("first", [clone], "ok")
 
     assert get_error_code(shared_cluster, "snapshot", "rollback", snapshot) == "busy"
-    run_on_host(host, "detach", token)
+    run_on_host(host, "detach", "--saved", token)
     shared_cluster.run_cli("snapshot", "rollback", snapshot)
     assert "may not match" in run_refused(host, "attach", "--after", token, disk)
     shared_cluster.run_cli("snapshot", "delete", snapshot)

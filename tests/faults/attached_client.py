@@ -9,7 +9,10 @@ from client import Client, RequestError
 from harness import FENCEVOL
 from history import DISCONNECTED, NOT_APPLIED, REFUSED, Request
 
-CONNECTION_ERROR_PATTERN = re.compile("cannot connect|connection|broken pipe", re.IGNORECASE)
+# A command that a stop or fence has interrupted can be repeated.
+CONNECTION_ERROR_PATTERN = re.compile(
+    "cannot connect|connection|broken pipe|stopping, or has just been fenced", re.IGNORECASE
+)
 
 
 class AttachedClient(Client):

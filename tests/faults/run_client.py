@@ -107,16 +107,18 @@ def send_request(client: Any, options: argparse.Namespace) -> str:
 
 
 def take_disk_over(client: AttachedClient, options: argparse.Namespace) -> str:
-    """Uses `--force`, or migrates with `handover` or with the load's first write."""
+    """Uses `--force`, or migrates with `handover`."""
     owner_token = find_owner_token(options.config, options.disk) if random.random() < 0.7 else None
     if owner_token is None or client.attach_as_successor(owner_token) != SUCCESS:
         while (result := client.attach_by_force()) == DISCONNECTED:
             time.sleep(ATTACH_RETRY_INTERVAL)
         return result
-    if (result := client.read_cells(0, HOT_CELL_COUNT)) != SUCCESS:
+    if (result := client.read_cells(0, HOT_CELL_COUNT)) not in ORDINARY_RESULTS:
         return result
     time.sleep(random.choice([0, 0.2]))
-    return client.hand_over_disk() if random.random() < 0.5 else SUCCESS
+    while (result := client.hand_over_disk()) == DISCONNECTED:
+        time.sleep(ATTACH_RETRY_INTERVAL)
+    return result
 
 
 def run_until_stale(client: Any, options: argparse.Namespace, hosts: list[str]) -> bool:

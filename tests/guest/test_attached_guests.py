@@ -6,9 +6,7 @@ import time
 import pytest
 
 from attachments import attach_export, get_token, run_on_host
-from clients import run_qemu_io
-from guest import get_disk_options, get_nbd_options
-from harness import KIB
+from guest import get_disk_options
 from image import build_initramfs
 from test_hidden_clients import start_relay
 from test_image_formats import create_image_disk, get_format_options
@@ -21,24 +19,6 @@ WRITE_COMMAND = (
 VERIFY_COMMAND = (
     "dd if=/dev/vda of=/tmp/actual bs=4096 count=256 iflag=direct && cmp /tmp/actual /tmp/expected"
 )
-FLASH_SIZE = 128 * KIB
-# The writable device precedes the firmware, which ends at 4 GiB.
-FLASH_ADDRESS = 2**32 - 256 * KIB - FLASH_SIZE
-
-
-def get_flash_options(host, export):
-    firmware = "/usr/share/seabios/bios-256k.bin"
-    return [
-        "-blockdev", f"driver=file,node-name=firmware,read-only=on,filename={firmware}",
-        "-blockdev", get_nbd_options(host, export, "flash"),
-        "-machine", "pflash0=firmware,pflash1=flash",
-    ]
-
-
-def program_flash_byte(guest, offset, value):
-    """Sends the CFI commands to program a byte, and to return to read mode."""
-    for byte in (0x40, value, 0xFF):
-        guest.run_command(f"busybox devmem {FLASH_ADDRESS + offset} 8 {byte}")
 
 
 @pytest.mark.parametrize("image_format", ["raw", "qcow2", "luks"])
@@ -84,26 +64,3 @@ def test_limit_slows_a_running_guest(cluster, guests, directory, option, value):
     cluster.run_cli("disk", "set", "vm", option, 0)
     guest.run_command(VERIFY_COMMAND)
     assert not cluster.list_events("fencing")
-
-
-@pytest.mark.parametrize("relay", ["socat", "storage_daemon"])
-def test_guest_programs_its_flash_across_a_migration(cluster, guests, directory, relay):
-    disk = cluster.create_disk(size=FLASH_SIZE)
-    initramfs = build_initramfs(directory / "initramfs", [])
-    old_host, new_host = cluster.hosts[:2]
-    old_export = attach_export(old_host, disk)
-    with contextlib.ExitStack() as stack:
-
-        def get_options(host, export):
-            node, name = stack.enter_context(start_relay(cluster, relay, host, export))
-            return get_flash_options(node, name)
-
-        source = guests.boot_guest(initramfs, get_options(old_host, old_export))
-        new_export = attach_export(new_host, disk, "--from", get_token(old_export))
-        options = [*get_options(new_host, new_export), "-incoming", "defer"]
-        destination = guests.start_guest(initramfs, options)
-        program_flash_byte(source, 0, 1)
-        source.migrate_to(destination)
-        run_on_host(new_host, "handover", get_token(new_export))
-        program_flash_byte(destination, 1, 2)
-        run_qemu_io(old_host, disk, "read -P 1 0 1", "read -P 2 1 1")

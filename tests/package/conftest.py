@@ -1,8 +1,11 @@
 """Fixtures of the package tests. The package is unpacked into a temporary directory."""
 
+from xml.etree import ElementTree
+
 import pytest
 
 from harness import REPOSITORY, run_command
+from libvirt_daemon import run_libvirt_daemon
 
 
 @pytest.fixture(scope="session")
@@ -24,3 +27,22 @@ def prefix(package_path, tmp_path_factory):
 def cluster(unstarted_cluster):
     unstarted_cluster.start_cluster(settings=["idle_fence_timeout=1h"])
     return unstarted_cluster
+
+
+@pytest.fixture
+def daemons(cluster, prefix):
+    with (
+        run_libvirt_daemon(cluster, cluster.hosts[0], prefix) as first,
+        run_libvirt_daemon(cluster, cluster.hosts[1], prefix) as second,
+    ):
+        yield first, second
+
+
+@pytest.fixture
+def domain(prefix):
+    root = ElementTree.parse(prefix / "share/fencevol/domain.xml").getroot()
+    root.set("type", "qemu")
+    root.find("memory").set("unit", "MiB")
+    root.find("memory").text = "16"
+    root.find("vcpu").text = "1"
+    return root

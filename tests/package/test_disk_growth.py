@@ -13,20 +13,15 @@ from clients import open_disk
 from guest import GUEST_TIMEOUT, KERNEL_ARGUMENTS, FileLoad, GuestShell
 from harness import KIB, MIB, run_command
 from image import KERNEL_PATH, TEST_PROGRAM_DIRECTORY, build_initramfs, find_program
-from test_libvirt_hook import (  # noqa: F401
+from test_libvirt_hook import (
     NAME,
     create_boot_disk,
-    daemons,
-    domain,
     migrate_domain,
     run_monitor_command,
     start_domain,
     wait_for_writes,
     write_domain,
 )
-
-# flake8 takes a fixture's parameter for a redefinition of its import.
-# flake8: noqa: F811
 
 # It runs `fault` before the first call of the virsh command `step`.
 FAULTY_VIRSH = """#!/bin/sh

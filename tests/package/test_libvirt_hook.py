@@ -16,25 +16,6 @@ SECRET_OPTIONS = ["--object", "secret,id=key,data=password"]
 SOCKET_ELEMENT = "<host transport='unix' socket='/run/fencevol/nbd/nbd.sock'/>"
 
 
-@pytest.fixture
-def daemons(cluster, prefix):
-    with (
-        run_libvirt_daemon(cluster, cluster.hosts[0], prefix) as first,
-        run_libvirt_daemon(cluster, cluster.hosts[1], prefix) as second,
-    ):
-        yield first, second
-
-
-@pytest.fixture
-def domain(prefix):
-    root = ElementTree.parse(prefix / "share/fencevol/domain.xml").getroot()
-    root.set("type", "qemu")
-    root.find("memory").set("unit", "MiB")
-    root.find("memory").text = "16"
-    root.find("vcpu").text = "1"
-    return root
-
-
 def create_boot_disk(cluster, image_format="raw", boot_sector=BOOT_SECTOR):
     image_path = cluster.scratch_directory / "boot.raw"
     image_path.write_bytes(boot_sector.ljust(MIB, b"\0"))

@@ -151,22 +151,32 @@ Task<bool> AttachmentWorkload::migrate_vm() {
     co_return is_usable;
   }
   destination->values = instance_->values;
-  if (random_.draw_chance(0.3)) {
-    co_await detach_instance(*instance_);
+  if (random_.draw_chance(0.5)) {
+    // The guest reads before its handover.
+    std::swap(instance_, destination);
+    co_await check_disks();
+    std::swap(instance_, destination);
+  }
+  // Without the command, the first writes show whether the detach has handed the disks over.
+  const bool is_source_detached = random_.draw_chance(0.5);
+  if (is_source_detached) {
+    co_await detach_instance(*instance_, DetachReason::migrated);
   }
   retire_instance();
   instance_ = std::move(destination);
-  if (random_.draw_chance(0.5)) {
+  if (!is_source_detached || random_.draw_chance(0.3)) {
     const HandoverRequest request{format_client_token(instance_->token)};
     if (const AttachmentReply reply = co_await send_command(*instance_, request); !reply) {
       co_return false;
     }
   } else {
     for (size_t disk = 0; disk < disk_count; ++disk) {
-      const NbdReply reply =
-          co_await send_request(*instance_, disk, nbd::command_write, scratch_offset);
-      if (reply.outcome != Outcome::success) {
-        co_return false;
+      // A read fails at once if the source has lost a write, whereas a write would wait.
+      for (const uint16_t command : {nbd::command_read, nbd::command_write}) {
+        const NbdReply reply = co_await send_request(*instance_, disk, command, scratch_offset);
+        if (reply.outcome != Outcome::success) {
+          co_return false;
+        }
       }
     }
   }
@@ -178,14 +188,14 @@ Task<bool> AttachmentWorkload::migrate_vm() {
 // Sometimes another instance runs first. The restore must then be refused if that one has written.
 Task<bool> AttachmentWorkload::restore_vm() {
   const Instance saved = *instance_;
-  co_await detach_instance(saved);
+  co_await detach_instance(saved, DetachReason::saved);
   retire_instance();
   if (random_.draw_chance(0.3)) {
     co_await start_instance(AttachMode::start);
   }
   if (instance_) {
     co_await use_disks();
-    co_await detach_instance(*instance_);
+    co_await detach_instance(*instance_, DetachReason::saved);
     retire_instance();
   }
   instance_ = co_await attach_instance(AttachMode::after, saved.token);
@@ -278,8 +288,8 @@ Task<std::optional<AttachmentWorkload::Instance>> AttachmentWorkload::attach_ins
   co_return instance;
 }
 
-Task<bool> AttachmentWorkload::detach_instance(Instance instance) {
-  const DetachRequest request{format_client_token(instance.token)};
+Task<bool> AttachmentWorkload::detach_instance(Instance instance, DetachReason reason) {
+  const DetachWithReasonRequest request{{format_client_token(instance.token)}, reason};
   const AttachmentReply reply = co_await send_command(instance, request);
   instance.process->kill_process();
   co_return reply.has_value();

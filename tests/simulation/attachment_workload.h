@@ -65,7 +65,7 @@ class AttachmentWorkload {
   void check_host_epochs(const Instance& instance, Duration start_time);
 
   Task<std::optional<Instance>> attach_instance(AttachMode mode, ClientToken predecessor = {});
-  Task<bool> detach_instance(Instance instance);
+  Task<bool> detach_instance(Instance instance, DetachReason reason = DetachReason::ended);
   Task<AttachmentReply> send_command(Instance instance, AttachmentRequest request);
   // Reconnects if necessary. A write stores `last_value_`.
   Task<NbdReply> send_request(Instance instance, size_t disk, uint16_t command,

@@ -32,7 +32,7 @@ Result<AttachRequest> make_request(const client::AttachmentClient& host,
     request.mode = AttachMode::from_token;
     predecessor = find_predecessor(host, "--from", *options.from);
   } else if (options.after) {
-    request.mode = AttachMode::after;
+    request.mode = options.is_read_only ? AttachMode::read_only : AttachMode::after;
     predecessor = find_predecessor(host, "--after", *options.after);
   } else if (options.is_forced) {
     request.mode = AttachMode::force;

@@ -6,7 +6,7 @@
 
 namespace fencevol {
 
-// At most one of the last four is set.
+// At most one of the last four is set, except that `after` combines with `is_read_only`.
 struct AttachOptions {
   std::vector<std::string> disk_names;
   std::optional<std::string> client;

@@ -17,11 +17,7 @@ class AttachmentGroup final : public CommandGroup {
                     [this](const AttachmentClient& host) { return host.hand_over_disks(client_); });
     add_token_argument(handover)->required();
 
-    CLI::App& detach = add_command(
-        "detach", "Commit a token's writes, and end its attachments",
-        [this](const AttachmentClient& host) { return host.detach_disks(client_, disk_names_); });
-    add_token_argument(detach)->required();
-    detach.add_option("DISK", disk_names_, "Default: all disks, and the token itself");
+    add_detach_command();
 
     CLI::App& disconnect = add_command(
         "disconnect", "Close an attachment's connection, so that its client reads the size again",
@@ -50,17 +46,35 @@ class AttachmentGroup final : public CommandGroup {
     add_text_option("--token", options_.client, "TOKEN", "Add the disks to this token or alias")
         ->excludes(add_text_option("--alias", options_.alias, "NAME",
                                    "A second name of the new token, on this host"));
-    const std::array modes{
-        add_text_option("--from", options_.from, "TOKEN", "For a migration: the source's token"),
-        add_text_option("--after", options_.after, "TOKEN",
-                        "For a restore: the token of the VM that was saved"),
-        attach.add_flag("--force", options_.is_forced, "Make the disks' other clients stale"),
-        attach.add_flag("--read-only", options_.is_read_only, "Exclude writers, but not readers")};
-    for (size_t index = 1; index < modes.size(); ++index) {
-      for (CLI::Option* earlier_mode : std::span(modes).first(index)) {
-        modes[index]->excludes(earlier_mode);
-      }
+    CLI::Option* from =
+        add_text_option("--from", options_.from, "TOKEN", "For a migration: the source's token");
+    CLI::Option* force =
+        attach.add_flag("--force", options_.is_forced, "Make the disks' other clients stale")
+            ->excludes(from);
+    add_text_option("--after", options_.after, "TOKEN",
+                    "For a restore: the token of the VM that was saved")
+        ->excludes(from, force);
+    attach.add_flag("--read-only", options_.is_read_only, "Exclude writers, but not readers")
+        ->excludes(from, force);
+  }
+
+  void add_detach_command() {
+    CLI::App& detach = add_command("detach", "Commit a token's writes, and end its attachments",
+                                   [this](const AttachmentClient& host) {
+                                     return host.detach_disks(client_, disk_names_, get_reason());
+                                   });
+    add_token_argument(detach)->required();
+    detach.add_option("DISK", disk_names_, "Default: all disks, and the token itself");
+    detach.add_flag("--migrated", is_migrated_, "The VM has migrated: hand its disks over")
+        ->excludes(detach.add_flag("--saved", is_saved_,
+                                   "The VM's memory is saved: permit `attach --after`"));
+  }
+
+  DetachReason get_reason() const {
+    if (is_migrated_) {
+      return DetachReason::migrated;
     }
+    return is_saved_ ? DetachReason::saved : DetachReason::ended;
   }
 
   CLI::Option* add_token_argument(CLI::App& command) {
@@ -88,6 +102,8 @@ class AttachmentGroup final : public CommandGroup {
   std::string client_;
   std::string disk_name_;
   std::vector<std::string> disk_names_;
+  bool is_migrated_ = false;
+  bool is_saved_ = false;
 };
 
 }  // namespace

@@ -30,9 +30,11 @@ Status validate_alias(const std::string& alias) {
 Status validate_mode(const AttachRequest& request) {
   const bool needs_predecessor =
       request.mode == AttachMode::after || request.mode == AttachMode::from_token;
-  if ((request.mode > AttachMode::from_token && request.mode != AttachMode::read_only) ||
-      needs_predecessor != (request.predecessor != ClientToken{}) ||
-      to_integer(request.predecessor) >= client_token_limit) {
+  const bool has_predecessor = request.predecessor != ClientToken{};
+  const bool is_valid =
+      request.mode == AttachMode::read_only ||
+      (request.mode <= AttachMode::from_token && needs_predecessor == has_predecessor);
+  if (!is_valid || to_integer(request.predecessor) >= client_token_limit) {
     return make_error(ErrorCode::invalid_argument, "mode {} with predecessor {:#x} is invalid",
                       to_integer(request.mode), to_integer(request.predecessor));
   }
@@ -255,11 +257,20 @@ Task<AttachmentReply> AttachmentService::run_request(HandoverRequest request,
 
 Task<AttachmentReply> AttachmentService::run_request(DetachRequest request,
                                                      Predicate is_cancelled) {
-  const Result<ClientToken> token = find_token(request.client);
+  return run_request(DetachWithReasonRequest{std::move(request)}, std::move(is_cancelled));
+}
+
+Task<AttachmentReply> AttachmentService::run_request(DetachWithReasonRequest request,
+                                                     Predicate is_cancelled) {
+  if (request.reason > DetachReason::saved) {
+    co_return make_error(ErrorCode::invalid_argument, "the detach's reason {} is invalid",
+                         to_integer(request.reason));
+  }
+  const Result<ClientToken> token = find_token(request.detach.client);
   if (!token) {
     co_return forward_error(token);
   }
-  Task<Status> task = detach_disks(*token, std::move(request.disk_names));
+  Task<Status> task = detach_disks(*token, std::move(request.detach.disk_names), request.reason);
   co_return co_await run_locked(*token, std::move(task), is_cancelled);
 }
 
@@ -434,8 +445,8 @@ Task<Status> AttachmentService::hand_over_disks(ClientToken token, Predicate is_
   co_return co_await run_on_tables(routes, &AttachmentTable::hand_over_disk);
 }
 
-Task<Status> AttachmentService::detach_disks(ClientToken token,
-                                             std::vector<std::string> disk_names) {
+Task<Status> AttachmentService::detach_disks(ClientToken token, std::vector<std::string> disk_names,
+                                             DetachReason reason) {
   for (const std::string& name : disk_names) {
     if (!has_attachment({token, name})) {
       co_return make_error(ErrorCode::not_found, "token {} has not attached disk '{}'",
@@ -449,7 +460,7 @@ Task<Status> AttachmentService::detach_disks(ClientToken token,
     }
   }
   Task<Status> detachment =
-      run_for_each(keys, [this](const AttachmentKey& key) { return detach_disk(key); });
+      run_for_each(keys, [&](const AttachmentKey& key) { return detach_disk(key, reason); });
   Status status = co_await detachment;
   if (status && disk_names.empty()) {
     tokens_.erase(token);
@@ -481,18 +492,22 @@ Task<Status> AttachmentService::disconnect_disk(AttachmentKey key) {
   co_return {};
 }
 
-Task<Status> AttachmentService::detach_disk(AttachmentKey key) {
+Task<Status> AttachmentService::detach_disk(AttachmentKey key, DetachReason reason) {
   AttachmentRoute route{.key = key};
   SavedToken& token = tokens_.at(key.token);
-  const bool is_repeated = std::ranges::count(token.detached_disk_names, key.disk_name) != 0;
+  DetachMode mode = reason == DetachReason::migrated ? DetachMode::migrated : DetachMode::ended;
+  // After a second save, the token would identify no single state of the disk.
+  if (reason == DetachReason::saved &&
+      std::ranges::count(token.detached_disk_names, key.disk_name) == 0) {
+    mode = DetachMode::saved;
+  }
   Status status = co_await wait_for_attachment(route);
   if (status) {
-    status = co_await route.pair->get_attachments().detach_disk(
-        key, is_repeated ? DetachMode::repeated : DetachMode::restorable);
+    status = co_await route.pair->get_attachments().detach_disk(key, mode);
   }
   co_return status.map([&] {
     token.disk_pairs.erase(key.disk_name);
-    if (!is_repeated) {
+    if (mode == DetachMode::saved) {
       token.detached_disk_names.push_back(key.disk_name);
     }
   });

@@ -56,6 +56,7 @@ class AttachmentService {
   Task<AttachmentReply> run_request(AttachRequest request, Predicate is_cancelled);
   Task<AttachmentReply> run_request(HandoverRequest request, Predicate is_cancelled);
   Task<AttachmentReply> run_request(DetachRequest request, Predicate is_cancelled);
+  Task<AttachmentReply> run_request(DetachWithReasonRequest request, Predicate is_cancelled);
   Task<AttachmentReply> run_request(ListTokensRequest request, Predicate is_cancelled);
   Task<AttachmentReply> run_request(DisconnectRequest request, Predicate is_cancelled);
   // Runs `task` once no other request uses the token, unless that one has ended it.
@@ -69,8 +70,9 @@ class AttachmentService {
   Status validate_disk_names(ClientToken token, const std::vector<std::string>& disk_names) const;
   Task<Status> find_serving_pair(AttachmentRoute& route);
   Task<Status> hand_over_disks(ClientToken token, Predicate is_cancelled);
-  Task<Status> detach_disks(ClientToken token, std::vector<std::string> disk_names);
-  Task<Status> detach_disk(AttachmentKey key);
+  Task<Status> detach_disks(ClientToken token, std::vector<std::string> disk_names,
+                            DetachReason reason);
+  Task<Status> detach_disk(AttachmentKey key, DetachReason reason);
   Task<Status> disconnect_disk(AttachmentKey key);
   // These two require that the attachment exists. The second also waits for an epoch of its pair,
   // unless it is stale.

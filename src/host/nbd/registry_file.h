@@ -67,8 +67,8 @@ struct SavedToken {
   std::string alias;
   // Exceeds the ProcessIdentity::start_time of every process that is older than the token.
   uint64_t min_start_time = 0;
-  std::map<std::string, PairIndex> disk_pairs;  // By the name of each attached disk.
-  std::vector<std::string> detached_disk_names;
+  std::map<std::string, PairIndex> disk_pairs;   // By the name of each attached disk.
+  std::vector<std::string> detached_disk_names;  // Those that may have it in their RestorePoint.
   // The destination of each move that may have committed. Both pairs have a record of the
   // attachment.
   std::map<std::string, PairIndex> move_destinations;

@@ -109,6 +109,10 @@ class VolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
         return disk
 
     def disconnect_volume(self, connection_info: Any, instance: Any, force: bool = False) -> None:
+        # libvirt-hook is still retrying a detach that must hand the disk over or permit a restore.
+        with contextlib.suppress(FileNotFoundError):
+            if (TOKEN_DIRECTORY / f"{instance.uuid}.detach").read_text():
+                return
         detach_disk(instance.name, connection_info["data"]["name"])
 
     def extend_volume(self, connection_info: Any, instance: Any, requested_size: int) -> int:

@@ -86,7 +86,7 @@ Task<Result<uint64_t>> WriterPermit::wait_for_writer_exit() {
     if (!*has_writer) {
       co_return revision;
     }
-    if (is_wait_cancelled_() || reference_.get_modifications().has_waiters()) {
+    if (is_wait_cancelled()) {
       co_return make_error(ErrorCode::connection_closed,
                            "the write waited for the disk's connected writer, and a close or the "
                            "release of a lock has cancelled it. {}",

@@ -225,7 +225,13 @@ Task<Result<std::vector<AllocationRun>>> ClientHandle::read_allocation(uint64_t 
   if (const Status status = co_await permit_.ensure_read_barrier(); !status) {
     co_return forward_error(status);
   }
-  co_return co_await chain_.get_allocation(offset, length);
+  Result<std::vector<AllocationRun>> runs = co_await chain_.get_allocation(offset, length);
+  if (runs && permit_.is_successor()) {
+    if (const Status status = co_await permit_.commit_predecessor_writes(); !status) {
+      co_return forward_error(status);
+    }
+  }
+  co_return runs;
 }
 
 void ClientHandle::get_changed_ranges(std::string older_name, uint64_t offset, uint64_t length,

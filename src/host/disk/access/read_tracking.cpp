@@ -17,6 +17,13 @@ bool WriterPermit::is_reading_attached_disk() const {
 
 // The read is repeated if a takeover or a barrier that does not cover it came in between.
 Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output) {
+  if (attachment_) {
+    // P7: the guest may rely on a write that its predecessor has lost.
+    if (Status status = co_await reference_.get_chain().read(offset, output); !status) {
+      co_return status;
+    }
+    co_return co_await commit_predecessor_writes();
+  }
   if (traits_.is_copy || is_reading_attached_disk()) {
     if (Status status = co_await ensure_read_barrier(); !status) {
       co_return status;

@@ -109,7 +109,7 @@ class WriterPermit {
   // In attachment_permit.cpp. The attachment then decides whether the handle may write.
   void track_attachment(std::shared_ptr<DiskAttachment> attachment, WriterState& state);
   bool is_successor() const;
-  // Replaces a successor's flush. Call it within an operation.
+  // Replaces a successor's flush, and follows each of its reads. Call it within an operation.
   Task<Status> commit_predecessor_writes();
 
   // Null unless the disk has had a limit since its open.
@@ -138,7 +138,7 @@ class WriterPermit {
 
   // If it returns true, the read must go through read_tracked().
   bool is_read_tracked() const {
-    return is_tracking_reads() && state_->reads.barrier_revision == 0;
+    return is_successor() || (is_tracking_reads() && state_->reads.barrier_revision == 0);
   }
   // As DiskIo::read(), and adds the read to the client's ReadSet. Call it within an operation.
   Task<Status> read_tracked(uint64_t offset, MutableByteView output);
@@ -149,6 +149,10 @@ class WriterPermit {
   friend class WriterGate;
 
   Task<Status> wait_for_permission();
+  // Whether a close or the release of a lock waits for a write that waits for another client.
+  bool is_wait_cancelled() {
+    return is_wait_cancelled_() || reference_.get_modifications().has_waiters();
+  }
   // Runs `update` unless another one is running; then it only waits for that one.
   Task<Status> run_header_update(Task<Status> update);
   Task<Status> run_counted_takeover(Task<Status> takeover);
@@ -209,7 +213,7 @@ class WriterPermit {
   bool are_writer_claims_added_ = false;  // To every connection of the client.
   bool is_registered_ = false;
   bool may_write_ = false;
-  bool is_updating_header_ = false;  // For a takeover or a read barrier.
+  bool is_updating_header_ = false;  // For a takeover, a read barrier or a handover.
   Condition header_updated_;
   Status update_status_;  // Of the last such update.
   uint64_t running_count_ = 0;

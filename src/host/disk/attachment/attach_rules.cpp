@@ -17,8 +17,8 @@ Status check_restore(const AttachPlan& plan, uint64_t volume_epoch) {
     cause = "the disk's last owner has not detached it cleanly";
   } else if (!record.restore_point.has_token(plan.predecessor)) {
     cause =
-        "it has not detached this disk cleanly and exactly once, or the disk has since been "
-        "changed or renamed";
+        "it has not ended with exactly one `fencevol detach --saved` of this disk, or the disk "
+        "has since been changed or renamed";
   } else if (record.restore_point.volume_epoch != volume_epoch) {
     cause = "`fencevol force` may have discarded writes since its detach";
   } else {
@@ -87,22 +87,18 @@ Task<Result<AttachmentState>> select_attachment_state(AttachmentClaims& claims, 
   co_return is_shared ? shared : successor;
 }
 
-// A predecessor that is still a successor gets its handover from this attach.
 Task<Status> inspect_shared_migrations(AttachmentClaims& claims, AttachPlan& plan) {
   plan.live_migrations.clear();
   for (const SharedMigration& migration : plan.header.attachments.shared_migrations) {
-    const bool is_handover = migration.successor.token == plan.predecessor;
-    Task<Result<Liveness>> query =
-        is_handover ? claims.get_source_liveness(plan.header.id, migration)
-                    : claims.get_shared_liveness(plan.header.id, migration.successor);
-    const Result<Liveness> liveness = co_await query;
+    if (migration.successor.token == plan.predecessor) {
+      co_return make_predecessor_error(plan.predecessor);
+    }
+    const Result<Liveness> liveness =
+        co_await claims.get_shared_liveness(plan.header.id, migration.successor);
     if (!liveness) {
       co_return forward_error(liveness);
     }
-    if (is_handover && *liveness != Liveness::live) {
-      co_return make_predecessor_error(plan.predecessor);
-    }
-    if (!is_handover && *liveness != Liveness::dead) {
+    if (*liveness != Liveness::dead) {
       plan.live_migrations.push_back(migration);
     }
   }
@@ -126,8 +122,8 @@ Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan
       co_return make_predecessor_error(plan.predecessor);
     }
   }
-  const Status restore_status =
-      plan.mode == AttachMode::after ? check_restore(plan, volume_epoch) : Status{};
+  const bool is_restore = plan.mode != AttachMode::from_token && plan.predecessor != ClientToken{};
+  const Status restore_status = is_restore ? check_restore(plan, volume_epoch) : Status{};
   if (plan.mode == AttachMode::force || header.writer.policy == DiskPolicy::shared) {
     co_return restore_status;
   }

@@ -21,7 +21,7 @@ struct AttachPlan {
 
 // Returns `plan.state`, given the plan's other first fields.
 Task<Result<AttachmentState>> select_attachment_state(AttachmentClaims& claims, AttachPlan plan);
-// Sets `plan.live_migrations`. Fails if the source may have lost a write.
+// Sets `plan.live_migrations`. Fails if the source has had no handover itself.
 Task<Status> inspect_shared_migrations(AttachmentClaims& claims, AttachPlan& plan);
 Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan,
                                        uint64_t volume_epoch);
@@ -30,7 +30,7 @@ Task<Status> check_attach_precondition(AttachmentClaims& claims, AttachPlan plan
 bool record_attach(DiskHeader& header, const AttachPlan& plan, const AttachmentHolder& holder);
 // Lets `holder` write, which is the owner or the successor.
 void record_write_grant(DiskHeader& header, const AttachmentHolder& holder);
-// Requires that `holder` is the owner.
+// Requires that `holder` is the owner. It removes the successor.
 void record_clean_detach(DiskHeader& header, const AttachmentHolder& holder, bool has_written);
 void remove_successor(DiskHeader& header);
 

@@ -24,11 +24,11 @@ struct AttachmentPosition {
   bool was_fenced = false;  // It has been without a claim and a reservation, and has yet to resume.
 };
 
+// The first three are those of DetachReason.
 enum class DetachMode : uint8_t {
-  // `attach --after` then accepts the token.
-  restorable,
-  // The token has detached a disk of this name before, so it identifies no single saved state.
-  repeated,
+  ended,
+  migrated,
+  saved,
   // The attachment has had no handle. The header gets the previous owner's clean detach back.
   undo,
 };

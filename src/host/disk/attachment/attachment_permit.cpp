@@ -42,6 +42,11 @@ Task<Status> WriterPermit::wait_for_attachment_grant() {
       co_await await_callback([this](auto done) { wait_for_record(std::move(done)); });
     } else if (write_count_ > 0) {
       co_await gate_->revoked_writes_finished_.wait();
+    } else if (is_successor()) {
+      Task<Status> wait = attachment_->wait_for_handover([this] { return is_wait_cancelled(); });
+      if (Status status = co_await run_header_update(std::move(wait)); !status) {
+        co_return status;
+      }
     } else if (attachment_->has_write_grant()) {
       attachment_->record_write();
       may_write_ = true;

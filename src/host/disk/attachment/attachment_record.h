@@ -42,13 +42,13 @@ struct SharedMigration {
   // As AttachmentRecord::has_plain_source().
   bool has_plain_source() const { return source.token == plain_source_token; }
 
-  // Only the token is known until the source's host stops cleanly. All is zero once that token has
-  // attached the disk again, which shows that the source has not ended cleanly.
+  // Only the token is known until the source's host stops cleanly. All is zero once the source has
+  // ended without a handover.
   AttachmentHolder source;
   AttachmentHolder successor;
 };
 
-// The tokens that `attach --after` accepts. Only a clean detach adds one, and every change that
+// The tokens that `attach --after` accepts. Only `detach --saved` adds one, and every change that
 // their clients cannot expect removes them all.
 struct RestorePoint {
   static constexpr size_t max_token_count = 64;

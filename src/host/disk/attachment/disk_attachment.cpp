@@ -1,8 +1,17 @@
 #include "host/disk/attachment/disk_attachment.h"
 
 #include "base/counters.h"
+#include "base/log.h"
 
 namespace fencevol {
+namespace {
+
+constexpr Duration handover_timeout = 30s;
+constexpr Duration handover_poll_interval = 5ms;
+constexpr std::string_view missing_handover_reason =
+    "its predecessor has ended without a handover or `detach --migrated`";
+
+}  // namespace
 
 tl::unexpected<Error> make_stale_attachment_error(ClientToken token, std::string_view disk_name,
                                                   std::string_view reason) {
@@ -63,8 +72,6 @@ Task<Status> DiskAttachment::test_precondition() {
     co_return status;
   }
   if (plan_.is_shared_migration()) {
-    // As in commit_predecessor_writes(), for a predecessor that is still a successor.
-    co_await context_.open_disks.commit_writes_on_all_hosts(info_.id);
     co_return co_await inspect_shared_migrations(context_.claims, plan_);
   }
   co_return {};
@@ -92,6 +99,19 @@ Task<Status> DiskAttachment::commit_attach() {
     if (plan_.state == AttachmentState::shared) {
       // Before the update, it would be misidentified as the token's previous claim.
       co_await context_.claims.acquire_claim(claim_, token_, position_);
+    }
+    if (plan_.is_shared_migration()) {
+      // Another attach may have found no claim, and would remove the entry that delays the writes.
+      const Result<DiskHeader> confirmed = co_await context_.catalog.update_header(
+          info_.id, [](DiskHeader& value) { ++value.writer.revision; });
+      if (!confirmed) {
+        co_return forward_error(confirmed);
+      }
+      gate_->apply_record(*confirmed);
+      if (confirmed->attachments.find_shared_migration(token_) == nullptr) {
+        claim_.release();
+        continue;
+      }
     }
     is_recorded_ = true;
     update_state();
@@ -136,6 +156,32 @@ bool DiskAttachment::has_write_grant() const {
   }
   return position_.state == AttachmentState::owner &&
          granted_revision_ == writer.revocation_revision;
+}
+
+// The header is polled, because nobody announces the end of a shared disk's source.
+Task<Status> DiskAttachment::wait_for_handover(Function<bool()> is_cancelled) {
+  increment_counter<"attachment.write_waited_for_handover">();
+  log_info("a write to disk {} waits for its handover", info_.id);
+  const TimePoint deadline = context_.loop.get_time() + handover_timeout;
+  while (has_predecessor()) {
+    if (is_cancelled()) {
+      co_return make_error(ErrorCode::connection_closed,
+                           "the write waited for a handover, and a close or the release of a lock "
+                           "has cancelled it");
+    }
+    if (context_.loop.get_time() >= deadline) {
+      co_return make_error(ErrorCode::timeout,
+                           "disk '{0}' has had no handover after {1} s. If the migration has "
+                           "completed and its source has not run since, run `fencevol handover "
+                           "{2}` before you end that source; otherwise stop this client",
+                           info_.name, handover_timeout / 1s, format_client_token(token_));
+    }
+    co_await sleep_for(context_.loop, handover_poll_interval);
+    if (Status status = co_await refresh_record(); !status) {
+      co_return status;
+    }
+  }
+  co_return {};
 }
 
 Task<Status> DiskAttachment::request_write_grant() {
@@ -188,10 +234,6 @@ Task<Result<Liveness>> DiskAttachment::get_predecessor_liveness(AttachmentRecord
     if (const Status status = co_await refresh_record(); !status) {
       co_return forward_error(status);
     }
-    const SharedMigration* current = gate_->get_attachments().find_shared_migration(token_);
-    if (current != nullptr && current->source == AttachmentHolder{}) {
-      co_return Liveness::dead;
-    }
     co_return liveness;
   }
   if (!record.has_plain_source()) {
@@ -232,13 +274,17 @@ Task<Status> DiskAttachment::detach_disk(DetachMode mode) {
   }
   const bool is_in_header = is_successor() || position_.state == AttachmentState::owner;
   const bool is_shared = position_.state == AttachmentState::shared;
+  const bool may_restore = mode == DetachMode::saved && !has_predecessor();
   mark_stale("it was detached");
   co_await await_callback([this](auto done) { gate_->drain_revoked_clients(std::move(done)); });
   while (is_granting_) {
     co_await grant_finished_.wait();
   }
-  if (is_shared && mode == DetachMode::restorable) {
-    co_return co_await record_shared_detach();
+  if (is_shared && mode == DetachMode::migrated) {
+    co_return co_await hand_over_shared_disk();
+  }
+  if (may_restore && !is_in_header) {
+    co_return co_await record_restore_point();
   }
   for (bool is_finished = !is_in_header; !is_finished;) {
     const Result<bool> result = co_await try_record_detach(mode);
@@ -256,34 +302,48 @@ Task<Result<bool>> DiskAttachment::try_record_detach(DetachMode mode) {
     co_return forward_error(header);
   }
   const AttachmentRecord& record = header->attachments;
-  const bool is_undo = mode == DetachMode::undo;
   if (record.successor == get_holder()) {
     co_return co_await update_header(record, remove_successor);
   }
   if (record.owner != get_holder()) {
     co_return true;
   }
-  const auto liveness = co_await context_.claims.get_liveness(info_.id, record.successor);
-  if (!liveness) {
-    co_return forward_error(liveness);
-  }
-  if (*liveness != Liveness::dead) {
-    increment_counter<"attachment.handover_by_detach">();
-    Result<bool> is_applied = co_await update_header(
-        record, [&](DiskHeader& value) { record_write_grant(value, record.successor); });
-    co_await context_.writers.announce_change(info_.id);
-    co_return is_applied;
-  }
   const AttachmentRecord& previous = plan_.header.attachments;
-  co_return co_await update_header(record, [&](DiskHeader& value) {
+  Result<bool> is_applied = co_await update_header(record, [&](DiskHeader& value) {
+    // A successor without a claim may yet resume, so its liveness does not matter.
+    if (mode == DetachMode::migrated && record.successor.is_set()) {
+      increment_counter<"attachment.handover_by_detach">();
+      record_write_grant(value, record.successor);
+      return;
+    }
     record_clean_detach(value, get_holder(), position_.has_written);
-    if (mode == DetachMode::restorable) {
+    if (mode == DetachMode::saved) {
       value.attachments.restore_point.add_token(token_, context_.volume.get_view().volume_epoch);
     }
-    if (is_undo && !previous.is_attached && !previous.successor.is_set()) {
+    if (mode == DetachMode::undo && !previous.is_attached && !previous.successor.is_set()) {
       value.attachments = previous;
     }
   });
+  if (record.successor.is_set()) {
+    co_await context_.writers.announce_change(info_.id);
+  }
+  co_return is_applied;
+}
+
+// The client of a shared disk expects the writes of others. A reader of any other disk may have
+// been displaced without having learned of it.
+Task<Status> DiskAttachment::record_restore_point() {
+  const Result<DiskHeader> header =
+      co_await context_.catalog.update_header(info_.id, [this](DiskHeader& value) {
+        if (value.attachments.reset_count == position_.reset_count &&
+            (value.writer.policy == DiskPolicy::shared ||
+             value.writer.grant_revision <= position_.revision)) {
+          value.attachments.restore_point.add_token(token_,
+                                                    context_.volume.get_view().volume_epoch);
+          ++value.writer.revision;
+        }
+      });
+  co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
 }
 
 Task<Result<bool>> DiskAttachment::update_header(AttachmentRecord expected,
@@ -356,7 +416,7 @@ Task<Status> DiskAttachment::flush_writes() {
 
 Task<> DiskAttachment::close_attachment() {
   if (is_recorded_ && is_stale()) {
-    // After a failure the successors become stale, as after a crash.
+    // After a failure, the successors find that the claim has ended.
     std::ignore = co_await end_shared_migrations();
   }
   co_await await_callback([this](auto done) { own_handle_->close(std::move(done)); });
@@ -374,12 +434,8 @@ void DiskAttachment::update_state() {
   }
   if (std::string reason = find_stale_reason(); !reason.empty()) {
     increment_counter<"attachment.displaced">();
-    // A shared attachment's successors rely on its claim until end_shared_migrations().
-    const bool is_shared = position_.state == AttachmentState::shared;
     mark_stale(std::move(reason));
-    if (!is_shared) {
-      claim_.release();
-    }
+    claim_.release();
   } else if (gate_->get_attachments().owner == get_holder()) {
     position_.state = AttachmentState::owner;
   }
@@ -394,7 +450,10 @@ std::string DiskAttachment::find_stale_reason() const {
     return "the disk was replaced or shrunk, its policy has changed, or its header was lost";
   }
   if (gate_->get_record().policy == DiskPolicy::shared) {
-    return position_.stale_reason;  // Of commit_predecessor_writes().
+    const SharedMigration* migration = record.find_shared_migration(token_);
+    return migration != nullptr && migration->source == AttachmentHolder{}
+               ? std::string(missing_handover_reason)
+               : position_.stale_reason;  // Of commit_predecessor_writes().
   }
   const bool is_permitted = position_.state == AttachmentState::read_only
                                 ? gate_->get_record().grant_revision <= position_.revision
@@ -402,6 +461,9 @@ std::string DiskAttachment::find_stale_reason() const {
                                       (record.is_attached && record.owner == get_holder());
   if (is_permitted) {
     return {};
+  }
+  if (is_successor() && !record.is_attached) {
+    return std::string(missing_handover_reason);
   }
   return record.owner.is_set() ? fmt::format("the disk has passed to token {}",
                                              format_client_token(record.owner.token))

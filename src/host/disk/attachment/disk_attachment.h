@@ -53,8 +53,12 @@ class DiskAttachment final : public Attachment,
   // Also true for the destination of a shared disk's migration, until its handover.
   bool has_predecessor() const;
   bool has_write_grant() const;
-  // One attempt to make has_write_grant() true. Concurrent calls share it.
+  // One attempt to make has_write_grant() true, which is the handover if has_predecessor().
+  // Concurrent calls share it.
   Task<Status> request_write_grant();
+  // Fails after a timeout, or once `is_cancelled` returns true. It grants nothing, because a write
+  // does not show that the migration has completed.
+  Task<Status> wait_for_handover(Function<bool()> is_cancelled);
   void record_write() { position_.has_written = has_handle_written_ = true; }
   // Commits the writes that the predecessor has acknowledged. If it may have lost one, the
   // successor becomes stale (P7).
@@ -73,16 +77,18 @@ class DiskAttachment final : public Attachment,
   Task<Status> grant_writes();
   Task<Result<Liveness>> get_predecessor_liveness(AttachmentRecord record);
   Task<Result<bool>> try_record_detach(DetachMode mode);
+  // For a reader, or an attachment of a shared disk.
+  Task<Status> record_restore_point();
 
   // In resumption.cpp.
   Task<Status> complete_plain_migration();
 
   // In shared_migration.cpp.
   Task<Status> grant_shared_writes();
-  Task<Status> record_shared_detach();
+  Task<Status> hand_over_shared_disk();
   // Lets the successors find this source's reservation. Requires that its writes are committed.
   Task<Status> record_shared_source();
-  // Hands over to this attachment's successors, and aborts its own migration. Requires is_stale().
+  // Makes this attachment's successors stale, and aborts its own migration. Requires is_stale().
   Task<Status> end_shared_migrations();
   // Commits the result of `update`, unless it leaves the gate's list unchanged.
   Task<Status> update_shared_migrations(Callback<std::vector<SharedMigration>&> update);

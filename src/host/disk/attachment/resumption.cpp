@@ -4,13 +4,10 @@
 
 namespace fencevol {
 
-// Since the fence, a successor's migration may have been aborted, and the VM of a shared disk may
-// have been started on another host. The header need not show either.
+// Since the fence, the VM of a shared disk may have been started on another host, which the header
+// need not show. A successor has written nothing, and only a handover lets it write.
 std::string_view DiskAttachment::find_resumption_obstacle() const {
-  if (gate_->get_record().policy == DiskPolicy::shared) {
-    return "its disk is shared";
-  }
-  return is_successor() ? "its migration had had no handover" : "";
+  return gate_->get_record().policy == DiskPolicy::shared ? "its disk is shared" : "";
 }
 
 Task<> DiskAttachment::commit_writes() {
@@ -24,7 +21,6 @@ Task<Status> DiskAttachment::resume_attachment(AttachmentPosition position) {
   position_ = std::move(position);
   is_recorded_ = true;
   update_state();
-  // After a crash, only the header shows whether a successor has become the owner.
   if (const std::string_view obstacle = find_resumption_obstacle();
       position_.was_fenced && !is_stale() && !obstacle.empty()) {
     mark_stale(fmt::format("its host has crashed while {}", obstacle));

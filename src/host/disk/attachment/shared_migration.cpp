@@ -17,14 +17,11 @@ Task<Status> DiskAttachment::grant_shared_writes() {
   });
 }
 
-// The client expects the writes of others, so they leave the RestorePoint as it is.
-Task<Status> DiskAttachment::record_shared_detach() {
-  const Result<DiskHeader> header =
-      co_await context_.catalog.update_header(info_.id, [this](DiskHeader& value) {
-        value.attachments.restore_point.add_token(token_, context_.volume.get_view().volume_epoch);
-        ++value.writer.revision;
-      });
-  co_return header.map([this](const DiskHeader& value) { gate_->apply_record(value); });
+// Requires that the source's writes are committed.
+Task<Status> DiskAttachment::hand_over_shared_disk() {
+  return update_shared_migrations([this](std::vector<SharedMigration>& migrations) {
+    std::erase_if(migrations, [this](const auto& entry) { return entry.source.token == token_; });
+  });
 }
 
 Task<Status> DiskAttachment::record_shared_source() {
@@ -38,14 +35,14 @@ Task<Status> DiskAttachment::record_shared_source() {
 }
 
 Task<Status> DiskAttachment::end_shared_migrations() {
-  if (gate_->get_attachments().shared_migrations.empty()) {
-    co_return {};
-  }
-  co_await await_callback([this](auto done) { gate_->drain_revoked_clients(std::move(done)); });
-  co_return co_await update_shared_migrations([this](std::vector<SharedMigration>& migrations) {
-    std::erase_if(migrations, [this](const SharedMigration& migration) {
-      return migration.source.token == token_ || migration.successor == get_holder();
-    });
+  return update_shared_migrations([this](std::vector<SharedMigration>& migrations) {
+    std::erase_if(migrations,
+                  [this](const auto& entry) { return entry.successor == get_holder(); });
+    for (SharedMigration& migration : migrations) {
+      if (migration.source.token == token_) {
+        migration.source = {};
+      }
+    }
   });
 }
 
