@@ -76,5 +76,4 @@ It takes two or three resumes, because QEMU starts to reconnect only at a reques
 ## What is missing
 
 - A failed drain makes all attachments of the pair stale, except write-through ones. Entries do not name their disk, and a journal block has the mappings of many.
-- The drain does not follow a failover: the new primary knows the locks only from a reclaim, and the log does not have them.
 - The simulator kills a process between events. Only the model and the kills of `test_crash_drain.py` end one between two stores.

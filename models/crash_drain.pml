@@ -7,7 +7,8 @@
 // - I19: the metadata shard applies each write once and in order, and a journal block after them.
 //
 // There is one data block, whose values increase, and a journal. The primary
-// can lose its locks by a failover, and the successor can crash too. resumption.pml has the rest.
+// can lose its locks by a failover, and the successor can reclaim them, and can crash too.
+// resumption.pml has the rest.
 //
 // variant: RETIRE_BEFORE_PUBLISH   an overwrite frees the old entry before it publishes the new one
 // variant: RELEASE_BEFORE_RETIRE   the lock is released while its entry is still published
@@ -24,7 +25,7 @@
 
 // The cluster.
 byte epoch = 1, stored_value, data_sequence, metadata_value, metadata_sequence, session = 1;
-bool is_fencing, has_lock = true, has_rival_written;
+bool is_fencing, has_lock = true, has_rival_written, awaits_reclaim;
 
 // The crash log. A slot holds a value, or zero if it is free.
 byte slots[2], logged_metadata_sequence, committed_metadata_sequence, committed_sequence;
@@ -115,14 +116,14 @@ active proctype Primary() {
        apply_metadata(metadata_sequence + 1, metadata_value + 1)
      }
   :: d_step {  // Another host writes, and the lock may return by a grant that nobody has used.
-       !has_lock && !has_rival_written && (!may_write || epoch == 2);
+       !has_lock && !has_rival_written && ((!may_write && !awaits_reclaim) || epoch == 2);
        has_rival_written = true; stored_value = RIVAL_VALUE;
        if
        :: epoch == 1 -> has_lock = true
        :: else
        fi
      }
-  :: d_step { has_lock && !is_alive; has_lock = false }  // A failover.
+  :: d_step { has_lock && !is_alive; has_lock = false; awaits_reclaim = true }  // A failover.
   :: d_step { epoch == 1 && !is_fencing; is_fencing = true }
   :: d_step { is_fencing; is_fencing = false; epoch = 2; has_lock = false }
   od
@@ -158,6 +159,10 @@ restart:
           apply_metadata(DRAIN_SEQUENCE, journal_value)
         }
      :: goto restart
+     fi;
+     if
+     :: d_step { newest_value != 0 && awaits_reclaim && is_accepted(drain_count + 1); has_lock = true }
+     :: skip
      fi;
      if
      :: newest_value == 0

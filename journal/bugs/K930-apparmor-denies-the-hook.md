@@ -8,7 +8,7 @@ and libvirt kills a domain whose `reconnect` hook fails. Any other failure befor
 **Fix.** The hook is a copy of `hook-launcher`, a shell script. It runs the Python program through `/usr/bin/python3`, which the profile leaves unconfined.
 It reports a failure only for an operation that stops no running domain, and only for a domain that may have a fencevol disk.
 A rule in `/etc/apparmor.d/local/` also worked, but that file belongs to the operator, and the rule covers no other failure.
-An upgrade no longer restores a hook that the operator has removed, and a removal also stops the copies of the target's unit.
+Sparing a hook that the operator has removed failed: `postinst` cannot tell an upgrade from a reinstallation. A removal now also stops the copies of the target's unit.
 
 **Tests.** `tests/package/test_hook_launcher.py`, and `tests/debian/test_hypervisor.py` on a real Debian machine.
 

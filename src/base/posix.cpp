@@ -127,6 +127,15 @@ Status create_directories(const std::string& path) {
   return sync_directory(parent);
 }
 
+// On Linux 6.1, tmpfs returns EINTR for any pending signal, also for SIGSTOP.
+int allocate_file_space(const FileDescriptor& file, uint64_t size) {
+  int error_number = EINTR;
+  while (error_number == EINTR) {
+    error_number = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
+  }
+  return error_number;
+}
+
 Status check_directory_owner(const std::string& path) {
   struct stat attributes {};
   if (::lstat(path.c_str(), &attributes) != 0) {

@@ -53,6 +53,9 @@ Status write_text_file(const std::string& path, std::string_view text, mode_t mo
 // Durably creates the directory and its ancestors, if they are missing, with mode 0750.
 Status create_directories(const std::string& path);
 
+// As posix_fallocate() from offset 0, but continues after a signal. Returns the error number, or 0.
+int allocate_file_space(const FileDescriptor& file, uint64_t size);
+
 // Fails unless `path` belongs to the effective user or to root. It follows no symbolic link.
 Status check_directory_owner(const std::string& path);
 

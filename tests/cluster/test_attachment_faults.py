@@ -292,3 +292,17 @@ def test_owner_writes_while_plain_clients_keep_reading(cluster):
                 owner.pwrite(bytes([index]), index)
                 reader.result()
         assert owner.pread(40, 0) == bytes(range(40))
+
+
+def test_token_file_of_a_newer_release_is_not_erased(cluster):
+    """K1003."""
+    host, version_offset = cluster.hosts[0], 4096 + 8
+    attach_disks(host, cluster.create_disk())
+    host.stop_process()
+    path = cluster.get_runtime_directory(host) / "tokens"
+    content = bytearray(path.read_bytes())
+    content[version_offset] = 99
+    path.write_bytes(content)
+    host.start_process()
+    host.stop_process()
+    assert path.read_bytes() == content

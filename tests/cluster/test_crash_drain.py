@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import shutil
 import subprocess
 import threading
@@ -15,8 +16,9 @@ from attachments import (
     run_refused,
 )
 from clients import QemuClient, connect_handle, open_disk, run_qemu_io
-from harness import FENCEVOL, KIB, MIB, wait_until
+from harness import FENCEVOL, KIB, MIB, Node, wait_until
 from library import Disk
+from network import Network
 
 DATA = b"\1" * 4096
 # Only a test's own request makes another host wait for the crashed one.
@@ -215,7 +217,84 @@ def test_drain_does_not_wait_for_a_former_primary(cluster):
     host.start_process()
     assert "may have lost writes" in open_refused_export(host, export)
     (event,) = cluster.list_events("crash_drain_failed")
-    assert "its primary has changed" in event["detail"]
+    assert "the host is fenced" in event["detail"]
+
+
+def test_drain_follows_a_failover(unstarted_cluster):
+    """K948: the new primaries know no lock of the crashed process."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=SETTINGS)
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    export, handle = attach_and_write(host, disk)
+    handle.pwrite(DATA, MIB, nbd.CMD_FLAG_FUA)
+    handle.pwrite(DATA * 256, 2 * MIB)
+    handle.zero(len(DATA), MIB)
+    host.kill_process()
+    cluster.targets[0].kill_process()
+    host.start_process()
+    with open_disk(host, export) as handle:
+        assert handle.pread(3 * MIB, 0) == DATA.ljust(2 * MIB, b"\0") + DATA * 256
+    cluster.targets[0].start_process()
+    cluster.wait_for_health("redundant")
+    cluster.run_cli("check")
+
+
+def test_drain_reconnects_after_a_reset(unstarted_cluster):
+    """K948."""
+    cluster, targets = unstarted_cluster, ["target-0", "target-1"]
+    network = Network([("host-0", target) for target in targets], cluster.config_path)
+    try:
+        cluster.start_cluster(host_count=1, settings=SETTINGS + network.settings)
+        host = cluster.hosts[0]
+        export, _handle = attach_and_write(host, cluster.create_disk())
+        host.kill_process()
+        for target in cluster.targets:
+            target.pause_process()
+
+        def has_reset_a_drain():
+            network.reset_connections(host.name)
+            return re.search("crash drain reconnects|crash_drain_failed", host.read_log())
+
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(host.start_process)
+            wait_until(has_reset_a_drain, "a connection of the drain is reset")
+            for target in cluster.targets:
+                target.resume_process()
+        assert read_block(host, export) == DATA
+    finally:
+        network.stop_proxies()
+
+
+def test_log_of_an_earlier_format_is_not_drained_as_another_host(unstarted_cluster):
+    """K922: the first host of each volume has the same id and epoch."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=SETTINGS)
+    old_host, servers = cluster.hosts[0], cluster.monitors + cluster.targets
+    _export, old_handle = attach_and_write(old_host, cluster.create_disk())
+    for _ in range(100):  # The log must not end before the new volume's writes.
+        old_handle.pwrite(DATA, 0, nbd.CMD_FLAG_FUA)
+    old_handle.pwrite(b"\2" * 4096, 0)
+    old_host.kill_process()
+    cluster.cut_power(servers)
+    for node in servers:
+        shutil.rmtree(node.directory / "data")
+    cluster.run_cli("format", *(node.name for node in servers))
+    runtime_directory = cluster.get_runtime_directory(old_host).with_name("host-1")
+    with cluster.config_path.open("a") as file:
+        file.write(f'\n[[hosts]]\nname = "host-1"\nruntime_directory = "{runtime_directory}"\n')
+        file.write(f'address = "{cluster.make_unused_address(old_host)}"\n')
+    new_host = Node(cluster.directory, "host-1")
+    with ThreadPoolExecutor(len(servers) + 1) as pool:
+        list(pool.map(Node.start_process, [*servers, new_host]))
+    disk = cluster.create_disk()
+    _export, handle = attach_and_write(new_host, disk)
+    handle.flush()
+    old_host.start_process()
+    wait_until(lambda: "crash_drain" in old_host.read_log(), "the drain has ended")
+    assert "the log is of another volume" in old_host.read_log()
+    handle.flush()
+    cluster.run_cli("host", "fence", new_host.name)
+    assert read_block(old_host, disk) == DATA
 
 
 @pytest.mark.parametrize(

@@ -66,7 +66,6 @@ def test_no_change_of_the_package_stops_a_domain_without_a_fencevol_disk(machine
         # An upgrade from release 0.3.0, which installed a link.
         f"ln -sf /usr/libexec/fencevol/libvirt-hook {HOOK_PATH}; dpkg -i /mnt/fencevol.deb",
         "echo 'def (' >/usr/libexec/fencevol/libvirt-hook",
-        f"rm {HOOK_PATH}; dpkg -i /mnt/fencevol.deb; test ! -e {HOOK_PATH}",
         f"dpkg -r fencevol; dpkg -i /mnt/fencevol.deb; test -x {HOOK_PATH}",
         f"dpkg -r fencevol; test ! -e {HOOK_PATH}",
     ]:

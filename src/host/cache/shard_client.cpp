@@ -297,6 +297,7 @@ void ShardClient::on_session_start() {
       session_.has_stall_notice() && !has_reply_ &&
       (loader_.has_pending_reads() || pipeline_.has_uncommitted_writes());
   has_reply_ = false;
+  crash_log_.record_session(shard_, session_.get_epoch(), session_.get_primary_address());
   locks_.send_reclaim();
   advisory_locks_.send_reclaim();
   session_.send_message(ReclaimDone{credit_.get_total(),

@@ -77,7 +77,6 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
 
   void set_view(ViewPointer view) override {
     view_ = std::move(view);
-    crash_log_.set_view(*view_);
     for (const auto& shard : shards_) {
       shard->get_session().set_view(*view_);
     }

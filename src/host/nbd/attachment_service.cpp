@@ -83,6 +83,7 @@ Status AttachmentService::load_tokens() {
       }
     }
   } else if (!snapshot && snapshot.error().code == ErrorCode::corruption) {
+    has_unreadable_file_ = true;
     log_warning("this host's tokens are lost: {}", snapshot.error().message);
   } else if (!snapshot && snapshot.error().code != ErrorCode::not_found) {
     return forward_error(snapshot);
@@ -99,6 +100,11 @@ void AttachmentService::save_tokens() {
   TokenSnapshot snapshot{context_.cluster.cluster_id, context_.node.name, tokens_};
   for (const ClientToken token : unconfirmed_tokens_) {
     snapshot.tokens.erase(token);
+  }
+  // The file may be of a newer release, whose cluster gives this host no epoch and so no token.
+  has_unreadable_file_ = has_unreadable_file_ && snapshot.tokens.empty();
+  if (has_unreadable_file_) {
+    return;
   }
   if (const Status status = write_token_file(context_.runtime, get_path(), snapshot); !status) {
     log_warning("a restart of this host would lose its tokens: {}", status.error().message);

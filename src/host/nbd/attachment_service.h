@@ -93,6 +93,7 @@ class AttachmentService {
   Function<void(const AttachmentKey&)> disconnect_handler_;
   std::map<ClientToken, SavedToken> tokens_;
   std::set<ClientToken> locked_tokens_;
+  bool has_unreadable_file_ = false;
   std::set<ClientToken> unconfirmed_tokens_;  // Their first attach is running; they are not saved.
   ChangeNotifier changes_;
   TaskScope tasks_;

@@ -146,8 +146,11 @@ void ClientRegistry::apply_evidence(const Result<ClientEvidence>& evidence) {
                         : file_status_.error().message));
   }
   // An epoch repeats only after an override of the monitors, which may have undone a revocation.
-  if (!unrecorded.is_empty() || revision_ < evidence->summary.revision ||
-      revision_.epoch <= evidence->revoked_epoch || revision_.epoch >= evidence->epoch) {
+  // P8: no client is admitted before a summary is saved, so without one the file is another
+  // volume's.
+  if (!unrecorded.is_empty() || evidence->summary.revision == RegistryRevision{} ||
+      revision_ < evidence->summary.revision || revision_.epoch <= evidence->revoked_epoch ||
+      revision_.epoch >= evidence->epoch) {
     if (mark_clients_stale(ClientState::suspended) > 0) {
       increment_counter<"nbd.suspended_clients_revoked">();
     }

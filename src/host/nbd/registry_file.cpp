@@ -1,5 +1,7 @@
 #include "host/nbd/registry_file.h"
 
+#include <atomic>
+
 #include "base/checksum.h"
 #include "base/codec.h"
 
@@ -59,7 +61,7 @@ Result<Snapshot> decode_file(ByteView bytes, const std::string& path) {
 }
 
 template <class Snapshot>
-Result<Snapshot> read_file(Runtime& runtime, const std::string& path) {
+Result<Snapshot> read_copy(Runtime& runtime, const std::string& path) {
   auto region = runtime.map_volatile_region(path, Header::encoded_size);
   if (!region) {
     return forward_error(region);
@@ -76,14 +78,55 @@ Result<Snapshot> read_file(Runtime& runtime, const std::string& path) {
 }
 
 // The file is mapped anew each time, which recreates it if it was deleted or truncated.
+Result<std::unique_ptr<VolatileRegion>> write_copy(Runtime& runtime, const std::string& path,
+                                                   const Header& header, ByteView payload,
+                                                   size_t reserve_size) {
+  auto region =
+      runtime.map_volatile_region(path, Header::encoded_size + payload.size() + reserve_size);
+  if (region) {
+    std::ranges::copy(payload, encode_into((*region)->get_bytes().data(), header));
+  }
+  return region;
+}
+
+Header make_header(ByteView payload) {
+  return {registry_magic, registry_version, static_cast<uint32_t>(payload.size()),
+          compute_crc64(payload)};
+}
+
+// That file is valid only while `path` is being overwritten, and then has its new content.
+std::string get_redo_path(const std::string& path) {
+  return path + ".redo";
+}
+
 Status write_file(Runtime& runtime, const std::string& path, ByteView payload,
                   size_t reserve_size) {
-  const Header header{registry_magic, registry_version, static_cast<uint32_t>(payload.size()),
-                      compute_crc64(payload)};
-  return runtime.map_volatile_region(path, Header::encoded_size + payload.size() + reserve_size)
-      .map([&](const std::unique_ptr<VolatileRegion>& region) {
-        std::ranges::copy(payload, encode_into(region->get_bytes().data(), header));
-      });
+  const Header header = make_header(payload);
+  const auto redo_region = write_copy(runtime, get_redo_path(path), header, payload, reserve_size);
+  if (!redo_region) {
+    return forward_error(redo_region);
+  }
+  const auto region = write_copy(runtime, path, header, payload, reserve_size);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  encode_into((*redo_region)->get_bytes().data(), Header{});
+  return region.map([](const auto&) {});
+}
+
+// Completes a write that a crash has interrupted, before the next one overwrites the redo file.
+template <class Snapshot>
+Result<Snapshot> read_file(Runtime& runtime, const std::string& path) {
+  Result<Snapshot> snapshot = read_copy<Snapshot>(runtime, path);
+  if (snapshot || snapshot.error().code != ErrorCode::corruption) {
+    return snapshot;
+  }
+  Result<Snapshot> redo_snapshot = read_copy<Snapshot>(runtime, get_redo_path(path));
+  if (!redo_snapshot) {
+    return snapshot;
+  }
+  const Bytes payload = encode(*redo_snapshot);
+  return write_copy(runtime, path, make_header(payload), payload, 0).and_then([&](const auto&) {
+    return std::move(redo_snapshot);
+  });
 }
 
 }  // namespace

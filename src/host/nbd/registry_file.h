@@ -86,8 +86,9 @@ struct TokenSnapshot {
 Result<RegistrySnapshot> read_registry_file(Runtime& runtime, const std::string& path);
 // The same for a copy of the file's region.
 Result<RegistrySnapshot> decode_registry_file(ByteView bytes, const std::string& path);
-// A crash during the call leaves a damaged file. It allocates the space that the clients need once
-// they are suspended, so that a clean stop succeeds on a full file system.
+// After a crash during the call, a read returns the old content or the new one. It allocates the
+// space that the clients need once they are suspended, so that a clean stop succeeds on a full file
+// system.
 Status write_registry_file(Runtime& runtime, const std::string& path,
                            const RegistrySnapshot& snapshot);
 // As those of the registry.

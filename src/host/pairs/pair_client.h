@@ -32,6 +32,8 @@ class PairClient final : private HostMemberObserver {
 
   // Does nothing if the host is a member already, or is stopping.
   void join_pair();
+  // The drain of the crash log needs the views that join_pair() brings.
+  bool is_draining() const { return is_draining_; }
   // Leaves if nothing has used the pair for `idle_timeout`. Call it periodically.
   void leave_if_idle(Duration idle_timeout);
   // For the clean stop of the host. Leaves once nothing uses the pair. If `may_skip_leave` is set,

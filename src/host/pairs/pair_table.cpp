@@ -79,7 +79,8 @@ void PairTable::add_pair_client(nbd::PairServer& server) {
                                                                    rename_disk_);
                                });
   // Pair 0 reports the other pairs.
-  if (!is_stopping_ && (pairs_.size() == 1 || server.is_in_use() || server.is_reopening_disks())) {
+  if (!is_stopping_ && (pairs_.size() == 1 || server.is_in_use() || server.is_reopening_disks() ||
+                        pairs_.back()->is_draining())) {
     pairs_.back()->join_pair();
   }
   if (!is_stopping_ && pairs_.size() == 2) {

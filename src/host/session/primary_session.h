@@ -39,6 +39,8 @@ class PrimarySession final : public PrimarySender {
   void stop();
 
   uint64_t get_session_number() const { return session_number_; }
+  ShardEpoch get_epoch() const { return epoch_; }
+  std::string get_primary_address() const { return primary_address_.value_or(""); }
   // See Welcome.
   uint64_t get_data_capacity() const { return data_capacity_; }
   // Small messages arrive, whether or not large ones do.

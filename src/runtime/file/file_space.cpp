@@ -109,9 +109,8 @@ Status rewrite_range(const FileDescriptor& file, const std::string& path, FileRa
 
 Status allocate_space(const FileDescriptor& file, const std::string& path, uint64_t size,
                       const FileAllocation& allocation) {
-  if (const int error_number = allocation.allocated_size < size
-                                   ? ::posix_fallocate(file.get(), 0, static_cast<off_t>(size))
-                                   : 0) {
+  if (const int error_number =
+          allocation.allocated_size < size ? allocate_file_space(file, size) : 0) {
     return make_system_error(fmt::format("cannot allocate {} bytes for", size), path, error_number);
   }
   if (allocation.shared_size != 0) {

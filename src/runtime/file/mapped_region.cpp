@@ -61,7 +61,7 @@ Result<std::unique_ptr<VolatileRegion>> map_region_file(const std::string& path,
   }
   // Without the allocation, a store into the mapping raises SIGBUS if the file system is full.
   const size_t file_size = MappedRegion::header_size + size;
-  if (const int result = ::posix_fallocate(file->get(), 0, static_cast<off_t>(file_size))) {
+  if (const int result = allocate_file_space(*file, file_size)) {
     return make_system_error("cannot allocate", path, result);
   }
   void* address = ::mmap(nullptr, file_size, PROT_READ | PROT_WRITE, MAP_SHARED, file->get(), 0);

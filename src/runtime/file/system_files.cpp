@@ -82,7 +82,7 @@ Status check_sector_size(const FileDescriptor& file, const std::string& path) {
 // A file system that cannot preallocate gets a sparse file.
 Status allocate_file(const FileDescriptor& file, const std::string& path, uint64_t size) {
   const auto length = static_cast<off_t>(size);
-  if (size != 0 && ::fallocate(file.get(), 0, 0, length) != 0 &&
+  if (size != 0 && TEMP_FAILURE_RETRY(::fallocate(file.get(), 0, 0, length)) != 0 &&
       (errno != EOPNOTSUPP || ::ftruncate(file.get(), length) != 0)) {
     const int error_number = errno;
     return make_system_error(fmt::format("cannot allocate {} bytes for", size), path, error_number);

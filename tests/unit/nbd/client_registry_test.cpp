@@ -50,8 +50,8 @@ class ClientRegistryTest : public testing::Test {
     return client;
   }
 
-  Bytes& get_file() {
-    return *host->get_machine().get_volatile_regions().at("/run/host-0/clients");
+  Bytes& get_file(const std::string& name = "clients") {
+    return *host->get_machine().get_volatile_regions().at("/run/host-0/" + name);
   }
 
   void SetUp() override { ASSERT_TRUE(reopen_registry()); }
@@ -218,6 +218,35 @@ TEST_F(ClientRegistryTest, FileOfAnEarlierVersionCountsAsLost) {
   encode_into(&get_file()[8], uint32_t{3});
   ASSERT_TRUE(reopen_registry());
   EXPECT_FALSE(registry->check_client(client, disk));
+}
+
+// K922: the new volume has no summary, and its epoch has passed that of the file.
+TEST_F(ClientRegistryTest, FileOfAnotherVolumeAdmitsNoClient) {
+  const ProcessIdentity client = start_client(/*is_suspended=*/true);
+  evidence = {.epoch = evidence.epoch};
+  ASSERT_TRUE(reopen_registry());
+  EXPECT_FALSE(registry->check_client(client, disk));
+}
+
+// K948.
+TEST_F(ClientRegistryTest, CrashAtAnyByteOfASaveLosesNoClient) {
+  const ProcessIdentity client = start_client(/*is_suspended=*/true);
+  const Bytes old_file = get_file();
+  start_client(/*is_suspended=*/true);
+  const Bytes new_file = get_file();
+  const ClientEvidence saved_evidence = evidence;
+  const auto old_end = std::ranges::mismatch(old_file, new_file).in2 - new_file.begin();
+  for (auto size = old_end + 1; size < std::ssize(new_file); ++size) {
+    get_file() = old_file;
+    get_file().resize(new_file.size());
+    std::copy_n(new_file.begin(), size, get_file().begin());
+    get_file("clients.redo") = new_file;
+    ASSERT_TRUE(restart_process());
+    get_file("clients.redo") = {};  // The next save is interrupted too.
+    evidence = saved_evidence;
+    ASSERT_TRUE(reopen_registry());
+    ASSERT_TRUE(registry->check_client(client, disk)) << size;
+  }
 }
 
 TEST_F(ClientRegistryTest, SuspensionNeedsNoFurtherSpace) {

@@ -76,24 +76,16 @@ void CrashLog::abandon_log(const Error& error) {
   discard();
 }
 
-void CrashLog::set_view(const View& view) {
-  for (uint32_t shard = 0; head_ && shard < sent_entries_.size(); ++shard) {
-    const ShardEntry& entry = view.get_shard(ShardId{shard});
-    crash_log::ShardRecord& record = get_shard_record(ShardId{shard});
-    std::string_view address;
-    if (entry.primary_incarnation != Incarnation{}) {
-      address = view.get_target(entry.primary).address;
-    }
-    if (record.epoch == entry.epoch &&
-        address == std::string_view(record.address.data(), record.address_length)) {
-      continue;
-    }
-    store_in_order(record.address_length, 0);
-    record.epoch = entry.epoch;
-    if (address.size() <= record.address.size()) {
-      std::ranges::copy(address, record.address.begin());
-      store_in_order(record.address_length, address.size());
-    }
+void CrashLog::record_session(ShardId shard, ShardEpoch epoch, std::string_view address) {
+  if (!head_) {
+    return;
+  }
+  crash_log::ShardRecord& record = get_shard_record(shard);
+  store_in_order(record.address_length, 0);
+  store_in_order(record.epoch, epoch);
+  if (address.size() <= record.address.size()) {
+    std::ranges::copy(address, record.address.begin());
+    store_in_order(record.address_length, address.size());
   }
 }
 

@@ -22,7 +22,8 @@ class CrashLog {
   void activate();
   // For the end of the epoch, before the cache drops its dirty blocks.
   void discard();
-  void set_view(const View& view);
+  // Precedes the session's reclaim.
+  void record_session(ShardId shard, ShardEpoch epoch, std::string_view address);
   // Returns the memory of chunks that are no longer needed. Call it periodically.
   void release_idle_chunks();
 

@@ -34,7 +34,7 @@ struct Head {
   HostIdentity identity;
   uint64_t shard_count = 0;
   uint64_t chunk_count = 0;
-  uint64_t drain_count = 0;  // Of the drains that have started.
+  uint64_t drain_count = 0;  // Of the sessions that drains have started.
   // The sum of the published entries' checksums, which binds the chunks' content to the head's.
   // They differ only while an entry is published or freed, and the chunks then match either.
   uint64_t checksum_sum = 0;
@@ -44,8 +44,8 @@ struct Head {
 struct ShardRecord {
   uint64_t sent_sequence = 0;  // Stored before the write is sent.
   uint64_t committed_sequence = 0;
-  ShardEpoch epoch{};
-  uint64_t address_length = 0;  // Zero while the shard has no primary.
+  ShardEpoch epoch{};           // Of the last session, stored before its reclaim is sent.
+  uint64_t address_length = 0;  // Only release 0.3.0 reads the primary's address.
   std::array<char, 288> address{};
 };
 
