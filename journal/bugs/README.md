@@ -420,3 +420,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K922](K922-state-of-an-earlier-format.md): A host's crash log or registry of an earlier `format` acts on the new volume
 - [K948](K948-needlessly-stale-attachments.md): A torn registry, a reset, a failover or `EINTR` makes all attachments of a crashed host stale
 - [K1003](K1003-token-file-of-a-newer-release.md): A refused host erases a token file of a newer format
+- [K1173](K1173-import-across-a-rollback.md): An import that spans a rollback succeeds with missing data

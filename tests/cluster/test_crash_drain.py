@@ -271,8 +271,9 @@ def test_log_of_an_earlier_format_is_not_drained_as_another_host(unstarted_clust
     cluster.start_cluster(host_count=1, settings=SETTINGS)
     old_host, servers = cluster.hosts[0], cluster.monitors + cluster.targets
     _export, old_handle = attach_and_write(old_host, cluster.create_disk())
+    _export, flushed_handle = attach_and_write(old_host, cluster.create_disk())
     for _ in range(100):  # The log must not end before the new volume's writes.
-        old_handle.pwrite(DATA, 0, nbd.CMD_FLAG_FUA)
+        flushed_handle.pwrite(DATA, 0, nbd.CMD_FLAG_FUA)
     old_handle.pwrite(b"\2" * 4096, 0)
     old_host.kill_process()
     cluster.cut_power(servers)

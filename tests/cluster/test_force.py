@@ -1,16 +1,19 @@
 """What clients see after `force` has made an outdated target the only copy (I23)."""
 
 import contextlib
+import fcntl
+import json
 import os
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 import store_damage
 from clients import QemuClient, assert_same_bytes, open_disk, read_range, run_qemu_io
-from harness import KIB, MIB, run_command, wait_until
+from harness import FENCEVOL, KIB, MIB, run_command, wait_until
 
 
 def exclude_target(cluster, target):
@@ -162,3 +165,30 @@ def test_unreadable_stamps_never_turn_saved_data_into_zeros(cluster, is_selected
         assert not client.run_request("read 0 4k")
     run_qemu_io(host, disk, "write -P 3 0 4k", "read -P 3 0 4k", "read -P 0 1M 1M")
     cluster.run_cli("check")
+
+
+@pytest.mark.parametrize("kind", ["disk", "snapshot"])
+def test_import_that_spans_a_rollback_fails(cluster, kind):
+    """K1173: a full standard error blocks the command between its transfer and its rename."""
+    path, disk = cluster.scratch_directory / "input", cluster.create_disk(MIB)
+    run_qemu_io(cluster.hosts[0], disk, "write -P 1 0 1M")
+    cluster.run_cli("snapshot", "create", f"{disk}@1")
+    program = [FENCEVOL, "--config", cluster.config_path]
+    with path.open("wb") as file:
+        subprocess.run([*program, "snapshot", "export", f"{disk}@1"], stdout=file, check=True)
+    arguments = ["--raw", "--immutable", path] if kind == "disk" else []
+    read_end, write_end = os.pipe()
+    os.write(write_end, bytes(fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, 4096)))
+    with path.open("rb") as file, open(read_end, errors="replace") as errors:
+        command = [*program, kind, "import", "copy", *arguments]
+        process = subprocess.Popen(command, stdin=file, stderr=write_end)
+        os.close(write_end)
+        wait_channel = Path(f"/proc/{process.pid}/wchan")
+        wait_until(lambda: "pipe_write" in wait_channel.read_text(), "the transfer has ended")
+        exclude_target(cluster, cluster.targets[1])
+        run_qemu_io(cluster.hosts[0], disk, "write -P 2 0 4k")
+        assert "every client is stale" in replace_current_target(cluster)
+        assert "has rolled back pair 0 during the command" in errors.read()
+    assert process.wait() == 1
+    names = [entry["name"] for entry in json.loads(cluster.run_cli("disk", "list", "--json"))]
+    assert "copy" not in names

@@ -6,6 +6,8 @@
 
 #include "base/units.h"
 #include "cli/commands/disk_commands.h"
+#include "cli/pair_set.h"
+#include "monitor/monitor_admin.h"
 #include "runtime/loop/concurrency.h"
 #include "runtime/loop/reactor.h"
 
@@ -51,6 +53,33 @@ void catch_termination_signals() {
       ::sigaction(signal_number, &action, nullptr);
     }
   }
+}
+
+// Outlasts an election, which must not fail a long import.
+Task<Result<uint64_t>> fetch_epoch_number(AdminContext context, PairIndex index, Duration timeout) {
+  const TimePoint deadline = context.loop.get_time() + timeout;
+  while (true) {
+    const PairSet pairs = co_await discover_pairs(context);
+    Result<ClusterStatus> status =
+        make_error(ErrorCode::unavailable, "no monitor reports pair {}", index);
+    if (to_integer(index) < pairs.get_count()) {
+      const AdminContext pair = pairs.get_context(index);
+      status = co_await fetch_quorum_status(pair.loop, pair.cluster);
+    }
+    if (status || context.loop.get_time() >= deadline) {
+      co_return status.map([](const ClusterStatus& value) { return value.view.volume_epoch; });
+    }
+    co_await sleep_for(context.loop, poll_interval);
+  }
+}
+
+Task<Status> check_volume_epoch(AdminContext context, VolumeEpoch epoch, Duration timeout) {
+  const Result<uint64_t> number = co_await fetch_epoch_number(context, epoch.pair, timeout);
+  if (number && *number != epoch.number) {
+    co_return make_error(ErrorCode::stale, "`force` has rolled back pair {} during the command",
+                         epoch.pair);
+  }
+  co_return number.map([](uint64_t) {});
 }
 
 }  // namespace
@@ -157,6 +186,36 @@ void DiskTransfer::print_progress(std::string_view line_end) const {
 Task<Result<const NodeConfig*>> select_host(AdminContext context, std::string name) {
   co_return name.empty() ? co_await find_ready_host(context)
                          : find_node(context.cluster, NodeRole::host, name);
+}
+
+Task<Result<VolumeEpoch>> create_temporary_disk(AdminContext context, std::string name,
+                                                uint64_t size, DiskPolicy policy,
+                                                Duration timeout) {
+  if (const Status status =
+          co_await create_disks(context, std::vector{name}, size, policy, timeout);
+      !status) {
+    co_return forward_error(status);
+  }
+  const Result<PairIndex> pair = co_await find_disk_pair(context, std::move(name), timeout);
+  if (!pair) {
+    co_return forward_error(pair);
+  }
+  const Result<uint64_t> number = co_await fetch_epoch_number(context, *pair, timeout);
+  co_return number.map([&pair](uint64_t value) { return VolumeEpoch{*pair, value}; });
+}
+
+// The command can be delayed for any time between two requests, so it also tests after the last.
+Task<Status> publish_filled_disk(AdminContext context, std::string temporary_name, std::string name,
+                                 VolumeEpoch epoch, Duration timeout) {
+  Status status = co_await check_volume_epoch(context, epoch, timeout);
+  if (status) {
+    status = co_await rename_disk(context, std::move(temporary_name), name, timeout);
+  }
+  if (!status) {
+    co_return status;
+  }
+  co_return add_error_context(fmt::format("disk '{}' exists, but may be incomplete", name),
+                              co_await check_volume_epoch(context, epoch, timeout));
 }
 
 // The deletion is refused until the host has noticed that the transfer's connection is closed.

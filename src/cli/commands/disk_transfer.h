@@ -55,6 +55,16 @@ class DiskTransfer {
 // Returns the first ready host if `name` is empty.
 Task<Result<const NodeConfig*>> select_host(AdminContext context, std::string name);
 std::string make_temporary_disk_name(EventLoop& loop);
+// A rollback by `force` can discard committed writes, and ends only a transfer that is still open.
+struct VolumeEpoch {
+  PairIndex pair{};
+  uint64_t number = 0;
+};
+Task<Result<VolumeEpoch>> create_temporary_disk(AdminContext context, std::string name,
+                                                uint64_t size, DiskPolicy policy, Duration timeout);
+// Renames a filled disk. It fails if its pair has been rolled back since `epoch`.
+Task<Status> publish_filled_disk(AdminContext context, std::string temporary_name, std::string name,
+                                 VolumeEpoch epoch, Duration timeout);
 // Prints a note if it fails.
 Task<> delete_incomplete_disk(AdminContext context, std::string name, Duration timeout);
 

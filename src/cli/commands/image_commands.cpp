@@ -329,8 +329,9 @@ Task<Status> create_filled_disk(AdminContext context, const NodeConfig& host, Im
                                 Function<Task<Status>(Transfer&)> fill) {
   const std::string temporary_name = make_temporary_disk_name(context.loop);
   Transfer transfer(context.loop, host, options, timeout);
-  Status status =
-      co_await create_disks(context, std::vector{temporary_name}, size, policy, timeout);
+  const Result<VolumeEpoch> epoch =
+      co_await create_temporary_disk(context, temporary_name, size, policy, timeout);
+  Status status = epoch.map([](const VolumeEpoch&) {});
   if (status) {
     status = (co_await transfer.open_disk(temporary_name, true)).map([](const DiskInfo&) {});
   }
@@ -338,7 +339,8 @@ Task<Status> create_filled_disk(AdminContext context, const NodeConfig& host, Im
     status = co_await fill(transfer);
   }
   if (status) {
-    status = co_await rename_disk(context, temporary_name, options.disk_name, timeout);
+    status =
+        co_await publish_filled_disk(context, temporary_name, options.disk_name, *epoch, timeout);
   }
   if (!status) {
     co_await delete_incomplete_disk(context, temporary_name, timeout);

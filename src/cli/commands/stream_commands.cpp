@@ -211,8 +211,9 @@ Task<Status> import_full_stream(AdminContext context, StreamImport& transfer, St
   }
   const std::string temporary_name = make_temporary_disk_name(context.loop);
   const std::vector<std::string> snapshots{temporary_name + "@" + header.snapshot.name};
-  status =
-      co_await create_disks(context, std::vector{temporary_name}, header.size, policy, timeout);
+  const Result<VolumeEpoch> epoch =
+      co_await create_temporary_disk(context, temporary_name, header.size, policy, timeout);
+  status = epoch.map([](const VolumeEpoch&) {});
   if (status) {
     status = co_await transfer.fill_disk(temporary_name);
   }
@@ -220,7 +221,7 @@ Task<Status> import_full_stream(AdminContext context, StreamImport& transfer, St
     const CreateSnapshotsRequest request{snapshots, false, header.snapshot.content_id};
     status = co_await create_snapshots(context, request, timeout);
     if (status) {
-      status = co_await rename_disk(context, temporary_name, disk_name, timeout);
+      status = co_await publish_filled_disk(context, temporary_name, disk_name, *epoch, timeout);
     }
     if (!status) {
       const DeleteSnapshotsRequest deletion{snapshots, /*may_be_missing=*/true};
