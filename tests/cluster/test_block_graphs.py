@@ -1,12 +1,11 @@
 """Live migration of VMs that have further block nodes above the NBD node."""
 
-import os
-
 import pytest
 
 from attachments import attach_export, attach_successor, hand_over_export
 from clients import open_disk, run_qemu_io
 from harness import MIB, run_command
+from luks import create_luks_image
 from test_second_starts import INCOMING, Vm
 
 DEVICE = ["-machine", "pc", "-m", "32", "-device", "virtio-blk,drive=top,share-rw=on"]
@@ -15,13 +14,8 @@ LUKS_GRAPH = "driver=luks,key-secret=key,file=root"
 
 
 def create_luks_disk(cluster, directory, payload_size):
-    """qemu-img times its key derivation, which can fail, so cryptsetup creates the header."""
-    image, key = directory / "luks", directory / "key"
-    key.write_text("password")
-    image.touch()
-    os.truncate(image, 2 * MIB + payload_size)
-    options = ["--type=luks1", "--pbkdf-force-iterations=1000", "--offset=4096"]
-    run_command("cryptsetup", "luksFormat", "--batch-mode", *options, image, key)
+    image = directory / "luks"
+    create_luks_image(image, payload_size)
     disk = cluster.create_disk(size=2 * MIB + payload_size)
     with open_disk(cluster.hosts[0], disk) as handle:
         handle.pwrite(image.read_bytes()[:MIB], 0)

@@ -4,10 +4,11 @@ import pytest
 
 from attachments import attach_export, attach_successor, hand_over_export
 from guest import get_nbd_options
-from harness import run_command
+from harness import MIB, run_command
 from image import build_initramfs, upload_image
+from luks import create_luks_image
 
-SECRET = ["--object", "secret,id=secret,data=passphrase"]
+SECRET = ["--object", "secret,id=secret,data=password"]
 DESTINATION_COMMAND = (
     "dd if=/dev/vda of=/tmp/actual bs=4096 count=256 iflag=direct && cmp /tmp/actual /tmp/expected"
     " && dd if=/dev/urandom of=/dev/vda bs=4096 count=1 oflag=direct conv=fsync"
@@ -19,10 +20,11 @@ def get_key_option(image_format):
 
 
 def create_image_disk(cluster, disk, image_format):
-    key_option = get_key_option(image_format)
     image = cluster.scratch_directory / "image"
-    creation_options = f"size=32M{key_option}" + (",iter-time=10" if key_option else "")
-    run_command("qemu-img", "create", *SECRET, "-f", image_format, "-o", creation_options, image)
+    if image_format == "luks":
+        create_luks_image(image, 32 * MIB)
+    else:
+        run_command("qemu-img", "create", "-f", image_format, image, "32M")
     cluster.run_cli("disk", "create", disk, "--size", "64M")
     upload_image(image, cluster.hosts[0], disk)
 

@@ -8,6 +8,7 @@ import pytest
 from boot_sectors import BOOT_SECTOR, GUEST_TIMEOUT, VERIFYING_BOOT_SECTOR
 from harness import FENCEVOL, KIB, MIB, run_command, run_failing_command, wait_until
 from libvirt_daemon import run_libvirt_daemon
+from luks import create_luks_image
 from test_hidden_clients import start_socat
 
 NAME = "vm-1"
@@ -20,11 +21,12 @@ def create_boot_disk(cluster, image_format="raw", boot_sector=BOOT_SECTOR):
     image_path = cluster.scratch_directory / "boot.raw"
     image_path.write_bytes(boot_sector.ljust(MIB, b"\0"))
     converted_path = image_path.with_suffix(".converted")
-    options = ["-o", "key-secret=key,iter-time=10"] if image_format == "luks" else []
-    run_command(
-        "qemu-img", "convert", *SECRET_OPTIONS, "-O", image_format, *options,
-        image_path, converted_path,
-    )
+    options = ["-O", image_format, image_path, converted_path]
+    if image_format == "luks":
+        create_luks_image(converted_path, MIB)
+        target = f"driver=luks,key-secret=key,file.filename={converted_path}"
+        options = ["-n", "--target-image-opts", image_path, target]
+    run_command("qemu-img", "convert", *SECRET_OPTIONS, *options)
     cluster.run_cli("disk", "create", NAME, "--size", "16M")
     run_command("nbdcopy", "--flush", converted_path, cluster.hosts[0].get_uri(NAME))
 
