@@ -24,8 +24,10 @@ def prefix(package_path, tmp_path_factory):
 
 
 @pytest.fixture
-def cluster(unstarted_cluster):
-    unstarted_cluster.start_cluster(settings=["idle_fence_timeout=1h"])
+def cluster(request, unstarted_cluster):
+    """The optional parameter is the number of pairs."""
+    pair_count = getattr(request, "param", 1)
+    unstarted_cluster.start_cluster(pair_count=pair_count, settings=["idle_fence_timeout=1h"])
     return unstarted_cluster
 
 

@@ -7,6 +7,7 @@ import pytest
 
 from clients import QemuClient, run_qemu_io
 from harness import DEFAULT_TIMEOUT, run_command, run_failing_command, wait_until
+from test_pairs import get_targets
 
 
 @pytest.fixture
@@ -56,6 +57,19 @@ def test_status_follows_the_fence_of_a_paused_host(cluster, agent_path, run_agen
     for _ in range(2):
         run_command(agent_path, "-o", "off", "-n", host.name, "--config", cluster.config_path)
         assert run_agent("status", plug=host.name).returncode == 2
+    assert run_agent("status", plug="host-1").returncode == 0
+
+
+@pytest.mark.parametrize("cluster", [2], indirect=True, ids=["two_pairs"])
+def test_status_is_off_while_a_pair_cannot_record_the_fence(cluster, run_agent):
+    """K953."""
+    host = cluster.hosts[0]
+    cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 1)
+    cluster.run_cli("attach", "--host", host.name, "vm")
+    for node in (*get_targets(cluster, 1), host):
+        node.kill_process()
+    assert run_agent("off", plug=host.name).returncode == 0
+    assert run_agent("status", plug=host.name).returncode == 2
     assert run_agent("status", plug="host-1").returncode == 0
 
 
