@@ -417,7 +417,9 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1151](K1151-merge-into-an-uncommitted-mapping.md): A merge moved the only copy into a client's uncommitted extent
 - [K946](K946-migration-leaves-a-stale-guest.md): A migration succeeds, and leaves a stale guest
 - [K950](K950-libvirtd-crash-or-restart.md): After a crash or restart of libvirtd, a restore is refused, or guests stay paused
+- [K952](K952-reader-cannot-attach-or-connect.md): One backing store under two disks cannot start, and a long snapshot name cannot be attached
 - [K953](K953-held-host-is-on.md): The fence agent reports a held host as on
+- [K1161](K1161-stop-waits-for-an-unused-attachment.md): The clean stop of a host never ends if an attachment without a client remains
 - [K1174](K1174-plain-source-after-a-rollback.md): After a rollback, `attach --from plain` accepts a stale source
 - [K922](K922-state-of-an-earlier-format.md): A host's crash log or registry of an earlier `format` acts on the new volume
 - [K948](K948-needlessly-stale-attachments.md): A torn registry, a reset, a failover or `EINTR` makes all attachments of a crashed host stale

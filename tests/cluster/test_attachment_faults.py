@@ -72,6 +72,26 @@ def test_reused_alias_refuses_the_client_of_its_previous_token(cluster, event):
         run_qemu_io(host, f"/vm/{disk}", "read -P 0 4k 4k", "write 0 4k")
 
 
+def test_reader_has_several_connections(cluster):
+    """K952: two overlays of one VM can have the same backing store."""
+    (host, other_host), disk = cluster.hosts, cluster.create_disk()
+    run_qemu_io(host, disk, "write -P 1 0 4k")
+    export = f"/{attach_disks(host, '--read-only', disk)}/{disk}"
+    with contextlib.ExitStack() as stack:
+        clients = [
+            stack.enter_context(QemuClient(host, export, 100, is_read_only=True)) for _ in range(3)
+        ]
+        for stop_host in (host.stop_process, host.kill_process):
+            assert all(client.run_request("read -P 1 0 4k") for client in clients)
+            stop_host()
+            host.start_process()
+        assert all(client.run_request("read -P 1 0 4k") for client in clients)
+        clients.pop().kill_process()
+        assert list_attachments(host)[0]["connected"]
+        attach_disks(other_host, "--force", disk)
+        assert not any(client.run_request("read 0 4k") for client in clients)
+
+
 def test_alias_refuses_a_proxy_that_is_newer_than_its_token(cluster):
     host, disk = cluster.hosts[0], cluster.create_disk()
     token = attach_disks(host, "--alias", "vm", disk)

@@ -214,6 +214,18 @@ def test_readers_exclude_writers_and_migrate(host, second_host, disk):
     assert "not the disk's live owner" in run_refused(second_host, "attach", "--from", first, disk)
 
 
+def test_snapshot_with_the_longest_names_is_attached(shared_cluster, host):
+    """K952."""
+    disk = "d" * 255
+    snapshot = f"{disk}@{'s' * 64}"
+    shared_cluster.run_cli("disk", "create", disk, "--size", "1M")
+    shared_cluster.run_cli("snapshot", "create", snapshot)
+    token = attach_disks(host, "--read-only", snapshot)
+    with open_disk(host, f"/{token}/{snapshot}") as handle:
+        assert handle.pread(4, 0) == bytes(4)
+    run_on_host(host, "detach", token, snapshot)
+
+
 def test_plain_writer_and_plain_vm_exclude_an_attach(host, second_host, disk):
     with open_disk(host, disk) as writer:
         writer.pwrite(b"data", 0)

@@ -348,7 +348,7 @@ Status AttachmentService::validate_disk_names(ClientToken token,
                                               const std::vector<std::string>& disk_names) const {
   std::set<std::string_view> seen_names;
   for (const std::string& name : disk_names) {
-    if (Status status = validate_stored_disk_name(name); !status) {
+    if (Status status = validate_stored_disk_name(name); !status && !parse_snapshot_name(name)) {
       return status;
     }
     if (!seen_names.insert(name).second) {

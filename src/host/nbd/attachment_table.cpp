@@ -54,8 +54,11 @@ void AttachmentTable::suspend_after_fence(
     }
     SavedAttachment& record = records_.at(key);
     std::string_view obstacle = entry->attachment->find_resumption_obstacle();
-    if (obstacle.empty() && entry->handle != nullptr) {
-      if (const auto found = obstacles.find(entry->handle); found != obstacles.end()) {
+    for (const Connection& connection : entry->connections) {
+      if (!obstacle.empty()) {
+        break;
+      }
+      if (const auto found = obstacles.find(connection.handle); found != obstacles.end()) {
         obstacle = found->second;
       } else if (!record.is_write_through || record.may_run_under_lock) {
         obstacle = "its connection was opening or closing";
@@ -120,7 +123,7 @@ AttachmentStatus AttachmentTable::get_status(const AttachmentKey& key) const {
   const bool is_open = entry && entry->attachment && record->second.state == ClientState::open;
   const AttachmentPosition& position =
       is_open ? entry->attachment->get_position() : record->second.position;
-  return {key.disk_name, position.state, is_open && entry->handle != nullptr,
+  return {key.disk_name, position.state, is_open && !entry->connections.empty(),
           position.stale_reason};
 }
 
@@ -375,12 +378,12 @@ Task<Result<std::unique_ptr<DiskHandle>>> AttachmentTable::open_handle(
     if (!entry || !entry->is_confirmed || is_stopping_) {
       co_return make_missing_entry_error(key);
     }
-    if (entry->handle == nullptr) {
+    if (entry->accepts_connection()) {
       Task<Status> connect = connect_entry(*entry, is_client_closed, handle);
       if (const Status status = co_await run_locked(entry, std::move(connect)); !status) {
         co_return forward_error(status);
       }
-    } else if (entry->is_client_closed()) {
+    } else if (entry->connections.front().is_client_closed()) {
       increment_counter<"attachment.reconnect_waited_for_close">();
       co_await changes_.wait_for_change();  // I7
     } else {
@@ -397,7 +400,7 @@ Task<Result<std::unique_ptr<DiskHandle>>> AttachmentTable::open_handle(
 // Leaves `handle` null if another connection was first.
 Task<Status> AttachmentTable::connect_entry(Entry& entry, std::function<bool()> is_client_closed,
                                             std::unique_ptr<DiskHandle>& handle) {
-  if (Status status = co_await resume_entry(entry); !status || entry.handle != nullptr) {
+  if (Status status = co_await resume_entry(entry); !status || !entry.accepts_connection()) {
     co_return status;
   }
   Result<std::unique_ptr<DiskHandle>> opened =
@@ -406,20 +409,21 @@ Task<Status> AttachmentTable::connect_entry(Entry& entry, std::function<bool()> 
     co_return forward_error(opened);
   }
   handle = std::move(*opened);
-  entry.handle = handle.get();
-  entry.is_client_closed = std::move(is_client_closed);
+  entry.connections.push_back({handle.get(), std::move(is_client_closed)});
   co_return {};
 }
 
 void AttachmentTable::remove_handle(const AttachmentKey& key, const DiskHandle& handle,
                                     bool is_broken) {
   const EntryPointer entry = find_entry(key);
-  if (!entry || entry->handle != &handle) {
+  const auto has_handle = [&](const Connection& connection) {
+    return connection.handle == &handle;
+  };
+  if (!entry || std::ranges::none_of(entry->connections, has_handle)) {
     return;  // The handle's attachment is stale or detached.
   }
   entry->attachment->record_handle_close(is_broken);
-  entry->handle = nullptr;
-  entry->is_client_closed = nullptr;
+  std::erase_if(entry->connections, has_handle);
   changes_.notify_waiters();
 }
 
@@ -493,7 +497,7 @@ void AttachmentTable::shut_down() {
 }
 
 Task<Status> AttachmentTable::suspend_when_disconnected(EntryPointer entry) {
-  while ((entry->handle != nullptr || entry->is_locked) && !entry->is_removed) {
+  while ((!entry->connections.empty() || entry->is_locked) && !entry->is_removed) {
     co_await changes_.wait_for_change();
   }
   Task<Status> task = entry->is_confirmed ? suspend_entry(*entry) : detach_entry(*entry);
@@ -516,9 +520,16 @@ Task<Status> AttachmentTable::suspend_entry(Entry& entry) {
   co_return co_await remove_entry(entry);
 }
 
+// No client can end an attachment during a stop, so one that has nothing to lose must not count.
 bool AttachmentTable::has_unsuspended_client() const {
-  return std::ranges::any_of(
-      records_, [](const auto& record) { return record.second.state == ClientState::open; });
+  return std::ranges::any_of(entries_, [this](const auto& item) {
+    const auto& [key, entry] = item;
+    return entry->is_confirmed && entry->attachment &&
+           records_.at(key).state == ClientState::open &&
+           (std::ranges::any_of(entry->connections,
+                                [](const Connection& open) { return !open.is_client_closed(); }) ||
+            !entry->attachment->check_writes_committed());
+  });
 }
 
 // Only the header shows whether another client has taken an attachment's place, and it does not

@@ -51,8 +51,8 @@ class AttachmentTable {
   // Requires that check_attach() has just succeeded.
   void confirm_attach(const AttachmentKey& key);
 
-  // Fails while the attachment's previous connection is open, and waits while it is closing. Cancel
-  // it only when the epoch ends.
+  // Fails while a writer's previous connection is open, and waits while it is closing. Cancel it
+  // only when the epoch ends.
   Task<Result<std::unique_ptr<DiskHandle>>> open_handle(AttachmentKey key,
                                                         std::function<bool()> is_client_closed);
   // Requires that open_handle() has just succeeded. The result is valid as long as the handle.
@@ -90,8 +90,17 @@ class AttachmentTable {
   bool is_idle() const { return entries_.empty() && tasks_.is_empty(); }
 
  private:
+  struct Connection {
+    const DiskHandle* handle = nullptr;
+    std::function<bool()> is_client_closed;
+  };
+
   // An attachment that is being attached, is suspended, or has its disk open.
   struct Entry {
+    bool accepts_connection() const {
+      return connections.empty() || attachment->get_position().state == AttachmentState::read_only;
+    }
+
     AttachmentKey key;
     std::shared_ptr<Attachment> attachment;  // Null until the disk is open.
     bool is_confirmed = false;
@@ -99,9 +108,8 @@ class AttachmentTable {
     bool is_locked = false;  // An operation is running.
     bool is_moving = false;
     bool is_removed = false;
-    bool needs_commit = false;           // The volume may still have its reservation.
-    const DiskHandle* handle = nullptr;  // Of the connection.
-    std::function<bool()> is_client_closed;
+    bool needs_commit = false;            // The volume may still have its reservation.
+    std::vector<Connection> connections;  // Only a reader has several.
   };
   using EntryPointer = std::shared_ptr<Entry>;
   using Operation = Task<Status> (AttachmentTable::*)(Entry&);

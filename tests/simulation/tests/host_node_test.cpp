@@ -3,6 +3,7 @@
 
 #include "host/host_admin.h"
 #include "host/nbd/registry_file.h"
+#include "simulation/client_call.h"
 #include "simulation/cluster.h"
 
 namespace fencevol {
@@ -187,6 +188,39 @@ TEST_F(HostNodeTest, CleanStopWithoutAnEpochFinishes) {
   restart_host_without_monitors();
   cluster.request_stop(host);
   EXPECT_TRUE(wait_for_exit());
+}
+
+// K1161
+TEST_F(HostNodeTest, OnlyAConnectedAttachmentProlongsAStalledStop) {
+  ASSERT_TRUE(simulator.run_task(send_request(CreateDisksRequest{{"vm"}, mebibyte})));
+  const std::string path = cluster.get_config().hosts[0].nbd_socket;
+  SimulatedProcess& process = host.machine.start_process("vm");
+  auto& client = process.create_object<NbdClient>(process.get_main_loop(), [] {});
+  const NbdReply reply =
+      simulator.run_task(run_in_client_process(cluster, process, client, [&](auto& nbd, auto done) {
+        nbd.send_attachment_request(path, encode(AttachmentRequest{AttachRequest{{"vm"}}}),
+                                    std::move(done));
+      }));
+  const ClientToken token = decode<AttachmentReply>(reply.data).value().value().at(0).token;
+  const auto open_export = [&](NbdClient& nbd, auto done) {
+    nbd.close_socket();
+    nbd.open_export(path, format_export_name({format_client_token(token), "vm"}),
+                    /*use_structured_replies=*/true, std::move(done));
+  };
+  ASSERT_EQ(
+      simulator.run_task(run_in_client_process(cluster, process, client, open_export)).outcome,
+      Outcome::success);
+  set_paused(Role::target, true);
+  set_paused(Role::monitor, true);
+  simulator.run_for(30s);
+  cluster.request_stop(host);
+  simulator.run_for(1s);
+  ASSERT_TRUE(host.is_running());
+  EXPECT_TRUE(host.node->has_unsuspended_client());
+  process.kill_process();
+  simulator.run_for(1s);
+  ASSERT_TRUE(host.is_running());
+  EXPECT_FALSE(host.node->has_unsuspended_client());
 }
 
 // The parameter selects what the stop waits for: a client's flush, or the metadata's.

@@ -56,7 +56,7 @@ class Attachment {
   // Makes the attachment stale, commits its writes, and updates the header.
   virtual Task<Status> detach_disk(DetachMode mode) = 0;
 
-  // Requires that the previous handle is closed. `is_client_closed` is that of
+  // Requires that a writer's previous handle is closed. `is_client_closed` is that of
   // DiskManager::open_disk(). The handle of a stale attachment may outlive close_attachment().
   virtual Task<Result<std::unique_ptr<DiskHandle>>> open_handle(
       Function<bool()> is_client_closed) = 0;
