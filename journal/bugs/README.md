@@ -425,3 +425,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K948](K948-needlessly-stale-attachments.md): A torn registry, a reset, a failover or `EINTR` makes all attachments of a crashed host stale
 - [K1003](K1003-token-file-of-a-newer-release.md): A refused host erases a token file of a newer format
 - [K1173](K1173-import-across-a-rollback.md): An import that spans a rollback succeeds with missing data
+- [K1190](K1190-invalid-reply-aborts-a-host.md): A primary's invalid reply aborts a host

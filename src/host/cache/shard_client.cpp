@@ -314,6 +314,22 @@ void ShardClient::on_session_start() {
   advisory_locks_.resend_requests();
 }
 
+bool ShardClient::is_valid_message(const PrimaryMessage& message) const {
+  return std::visit(
+      Overloaded{[&](const LockGrant& grant) { return locks_.has_request(grant); },
+                 [](const ReadReply& reply) {
+                   return !reply.contents ||
+                          reply.contents->data.size() ==
+                              size_t{reply.contents->mapped.count_blocks()} * block_size;
+                 },
+                 [&](const CommitNotice& notice) {
+                   return notice.sequence <= pipeline_.get_sent_sequence();
+                 },
+                 [&](const DirectReply& reply) { return direct_.is_valid_reply(reply); },
+                 [](const auto&) { return true; }},
+      message);
+}
+
 void ShardClient::on_message(const PrimaryMessage& message) {
   has_reply_ |= std::holds_alternative<ReadReply>(message) ||
                 std::holds_alternative<CommitNotice>(message) ||

@@ -92,6 +92,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   void cancel_reservation(uint64_t block_count);
 
   void on_session_start() override;
+  bool is_valid_message(const PrimaryMessage& message) const override;
   void on_message(const PrimaryMessage& message) override;
   Ping make_ping() override { return delegate_.make_ping(); }
   bool is_idle() override { return !has_pending_requests() && !locks_.has_pending_recalls(); }

@@ -91,6 +91,7 @@ class WritePipeline {
   // credit until it commits, which a write of new blocks may need (I18).
   void expire_dirty_blocks();
 
+  uint64_t get_sent_sequence() const { return sent_.get_sent_sequence(); }
   void handle_commit(const CommitNotice& notice);
   // Called at the start of each session.
   void resend_writes();

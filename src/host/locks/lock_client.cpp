@@ -150,6 +150,12 @@ void LockClient::set_direct_blocks(const BlockSet& blocks) {
   direct_blocks_[blocks.extent] = blocks.mask;
 }
 
+bool LockClient::has_request(const LockGrant& grant) const {
+  const Extent* extent = find_extent(grant.added.extent);
+  return extent != nullptr && extent->activity &&
+         std::ranges::count(extent->activity->requests, grant.id, &LockRequest::id) == 1;
+}
+
 void LockClient::handle_grant(const LockGrant& grant) {
   Extent* extent = find_extent(grant.added.extent);
   const auto is_answered = [&](const LockRequest& request) { return request.id == grant.id; };

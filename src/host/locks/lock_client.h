@@ -80,6 +80,8 @@ class LockClient {
   bool is_direct(const BlockSet& blocks) const;
   void set_direct_blocks(const BlockSet& blocks);
 
+  bool has_request(const LockGrant& grant) const;
+  // Requires has_request().
   void handle_grant(const LockGrant& grant);
   void handle_recall(const LockRecall& recall);
   void handle_commit(uint64_t sequence);

@@ -1,6 +1,6 @@
 #include "host/session/direct_client.h"
 
-#include "base/check.h"
+#include "base/codec.h"
 #include "base/counters.h"
 
 namespace fencevol {
@@ -68,8 +68,20 @@ DirectClient::Pending* DirectClient::find_queued_write(ExtentIndex extent, ByteR
   return nullptr;
 }
 
+// A mask comes from the primary's index, so its query cannot fail.
+bool DirectClient::is_valid_reply(const DirectReply& reply) const {
+  if (reply.slot >= slots_.size() || !slots_[reply.slot]) {
+    return false;
+  }
+  const DirectRequest& request = slots_[reply.slot]->request;
+  if (std::holds_alternative<ReadBlockMask>(request.operation)) {
+    return reply.result && decode<BlockMask>(reply.result->data);
+  }
+  return !reply.result || !std::holds_alternative<DirectRead>(request.operation) ||
+         reply.result->data.size() == request.range.length;
+}
+
 ExtentIndex DirectClient::get_extent(const DirectReply& reply) const {
-  FENCEVOL_CHECK(reply.slot < slots_.size() && slots_[reply.slot], "slot {} is free", reply.slot);
   return slots_[reply.slot]->request.extent;
 }
 

@@ -26,6 +26,8 @@ class DirectClient {
 
   void submit_operation(ExtentIndex extent, ByteRange range, DirectOperation operation,
                         Completion done);
+  // The next two methods require it.
+  bool is_valid_reply(const DirectReply& reply) const;
   // Returns the extent of the request that `reply` answers.
   ExtentIndex get_extent(const DirectReply& reply) const;
   void handle_reply(const DirectReply& reply);

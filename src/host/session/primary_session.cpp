@@ -244,8 +244,14 @@ void PrimarySession::handle_message(const PrimaryMessage& message) {
     if (is_established_ && lost_large_ping_counts_.contains(*primary_address_)) {
       send_large_ping();
     }
-  } else {
+  } else if (delegate_.is_valid_message(message)) {
     delegate_.on_message(message);
+  } else {
+    increment_counter<"volume.invalid_reply">();
+    log_warning(
+        "ending the session with the primary of shard {}: its message of type {} fits no request",
+        shard_, message.index());
+    disconnect();
   }
 }
 

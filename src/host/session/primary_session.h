@@ -18,6 +18,8 @@ class PrimarySession final : public PrimarySender {
    public:
     // I10: the delegate reclaims and resends before it returns.
     virtual void on_session_start() = 0;
+    // False for a reply to no request, or one that does not fit its request. That ends the session.
+    virtual bool is_valid_message(const PrimaryMessage& message) const = 0;
     virtual void on_message(const PrimaryMessage& message) = 0;
     virtual Ping make_ping() = 0;
     // The host neither waits for the primary nor owes it a release.

@@ -1,0 +1,62 @@
+// K1190: a primary answers a host's request with a message that does not fit it.
+#include "protocol/channels.h"
+#include "protocol/connection.h"
+#include "shard_fixture.h"
+
+namespace fencevol {
+namespace {
+
+class InvalidReply : public ShardFixture, public testing::WithParamInterface<size_t> {
+ protected:
+  PrimaryMessage make_invalid_reply(const DirectRequest& request) const {
+    const std::array<PrimaryMessage, 6> replies{
+        LockGrant{.id = 77},
+        CommitNotice{.sequence = 77},
+        ReadReply{1, BlockData{BlockMask::make_full(), {}}},
+        DirectReply{request.slot + 1, DirectResult{}},
+        DirectReply{request.slot, DirectResult{}},
+        DirectReply{request.slot, make_error(ErrorCode::io_error, "injected")}};
+    return replies.at(GetParam());
+  }
+
+  void answer_message(const HostMessageBody& body) {
+    if (std::holds_alternative<Hello>(body)) {
+      connection->send(Welcome{});
+    } else if (std::holds_alternative<Ping>(body)) {
+      connection->send(Pong{});
+    } else if (const auto* request = std::get_if<DirectRequest>(&body)) {
+      connection->send(make_invalid_reply(*request));
+    }
+  }
+
+  std::unique_ptr<Connection<HostMessage, PrimaryMessage>> connection;
+};
+
+TEST_P(InvalidReply, EndsTheSessionAndNotTheHost) {
+  start_cluster();
+  View faulty_view = view;
+  faulty_view.targets[0].address = simulator.get_cluster_config().monitors[0].address;
+  EventLoop& loop = simulator.start_process("monitor-0").get_context().loop;
+  size_t close_count = 0;
+  const auto listener = loop.listen(
+      {faulty_view.targets[0].address, get_shard_channel(data_shard)},
+      [&](std::unique_ptr<Stream> stream) {
+        connection = std::make_unique<Connection<HostMessage, PrimaryMessage>>(
+            std::move(stream), [this](HostMessage& message) { answer_message(message.body); },
+            [&](const Error&) { ++close_count; });
+      });
+  ASSERT_TRUE(listener);
+  hosts[0].volume->set_view(std::make_shared<View>(faulty_view));
+  const auto reply = start_operation<Result<Bytes>>([&](auto done) {
+    hosts[0].volume->execute_direct(extent, {0, extent_size}, ReadBlockMask{}, done);
+  });
+  ASSERT_TRUE(simulator.run_until([&] { return close_count == 2 || reply->has_value(); }, 1s));
+  ASSERT_FALSE(reply->has_value());
+  hosts[0].volume->set_view(std::make_shared<View>(view));
+  EXPECT_EQ(wait_for_result(reply), encode(BlockMask{}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Replies, InvalidReply, testing::Range<size_t>(0, 6));
+
+}  // namespace
+}  // namespace fencevol
