@@ -426,3 +426,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1003](K1003-token-file-of-a-newer-release.md): A refused host erases a token file of a newer format
 - [K1173](K1173-import-across-a-rollback.md): An import that spans a rollback succeeds with missing data
 - [K1190](K1190-invalid-reply-aborts-a-host.md): A primary's invalid reply aborts a host
+- [K905](K905-merge-while-a-target-is-down.md): After `force`, a disk whose snapshot had been deleted lost old writes
+- [K908](K908-moved-disk-and-old-stores.md): A moved disk vanished with old copies of the destination's stores

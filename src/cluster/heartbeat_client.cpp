@@ -55,6 +55,13 @@ ReportedPairs HeartbeatClient::get_reported_pairs() {
   return reported_pairs_;
 }
 
+void HeartbeatClient::request_heartbeat() {
+  const std::scoped_lock lock(mutex_);
+  if (!is_stopped_ && !std::exchange(is_heartbeat_requested_, true)) {
+    context_.loop.post([this] { send_heartbeats(); });
+  }
+}
+
 void HeartbeatClient::serve_loop(EventLoop& loop, Callback<ViewPointer> on_view,
                                  Function<bool(const View&)> is_usable) {
   const std::scoped_lock lock(mutex_);
@@ -370,6 +377,7 @@ void HeartbeatClient::send_heartbeats() {
       std::get<HostHeartbeat>(heartbeat.member).monitor_round_trip = round_trip;
     }
     heartbeat.is_urgent = std::exchange(is_urgent_, false);
+    is_heartbeat_requested_ = false;
     if (content_.lease) {
       heartbeat.lease_held_duration = content_.lease->get_held_duration(now);
     }
@@ -452,6 +460,13 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
     content_.lease->add_grant(
         monitor, TimePoint{acknowledgement.send_time + acknowledgement.lease_duration},
         acknowledgement.generations, acknowledgement.monitor_count, context_.loop.get_time());
+    // A monitor that grants a lease is current, and has the host's cold start.
+    if (is_host_ && acknowledgement.lease_duration > Duration{} &&
+        acknowledgement.accepted_version <= view_->version) {
+      content_.lease->add_view_confirmation(monitor, TimePoint{acknowledgement.send_time},
+                                            view_->version, acknowledgement.generations,
+                                            acknowledgement.monitor_count);
+    }
   }
 }
 

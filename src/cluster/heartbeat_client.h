@@ -47,6 +47,9 @@ class HeartbeatClient {
   // Calls `done`, on any thread and under a mutex, once a monitor has acknowledged a heartbeat.
   void wait_for_acceptance(Callback<> done);
 
+  // Sends a heartbeat soon. Unlike that of edit_content(), it does not make the leader act.
+  void request_heartbeat();
+
   // Calls `edit` under a mutex. If it returns true, a heartbeat is sent at once.
   template <class Editor>
   void edit_content(Editor edit) {
@@ -128,6 +131,7 @@ class HeartbeatClient {
   std::mutex mutex_;
   Content content_;
   bool is_urgent_ = false;
+  bool is_heartbeat_requested_ = false;
   bool is_stopped_ = false;
   bool is_accepted_ = false;
   Callback<> on_acceptance_;

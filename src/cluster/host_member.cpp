@@ -143,7 +143,8 @@ class HeartbeatHostMember final : public HostMember {
 
   void start_epoch(HostIdentity identity, const ViewPointer& view) {
     identity_ = identity;
-    lease_ = std::make_shared<RenewableLease>(identity.epoch);
+    lease_ =
+        std::make_shared<RenewableLease>(identity.epoch, [this] { client_.request_heartbeat(); });
     has_promised_lease_ = false;
     has_logged_wait_reason_ = false;
     publish_state();

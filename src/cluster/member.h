@@ -26,6 +26,12 @@ class Lease {
   // Returns the time at which the lease ends unless it is renewed; the past if it is not held. The
   // epoch is not `fenced` before that time, even if the host learns of its fencing earlier.
   virtual TimePoint promise_expiry() const = 0;
+
+  // These two are for a host, on the loop of its HostMember.
+  // I26: whether the monitors have shown that no view above `version` was committed before `time`.
+  virtual bool is_view_confirmed(uint64_t version, TimePoint time) const = 0;
+  // Asks for that answer without waiting for the next heartbeat_interval.
+  virtual void request_heartbeat() const = 0;
 };
 
 // Called on the loop that the HostMember was created on.

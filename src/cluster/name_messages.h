@@ -30,7 +30,8 @@ struct NameLookupReply {
   uint32_t monitor_count = 0;                     // Of pair 0, which counts the pairs.
 };
 
-// The sender holds the creation locks of these names until it has inserted them.
+// The sender holds the creation locks of these names until it has inserted them. An empty addition
+// asks only for a view with the current floors, which every change of the filter gets.
 struct NameAddition {
   std::vector<NameHash> hashes;
   std::optional<HostIdentity> mover;  // For HostEntry::move_epoch.

@@ -19,6 +19,25 @@ TimePoint RenewableLease::promise_expiry() const {
   return expiry;
 }
 
+// The member of a revoked lease may be gone.
+void RenewableLease::request_heartbeat() const {
+  if (!is_revoked_.load()) {
+    send_heartbeat_();
+  }
+}
+
+// A committed view is the accepted one, or an older one, at some monitor of every majority.
+void RenewableLease::add_view_confirmation(MonitorId monitor, TimePoint time, uint64_t version,
+                                           const Generations& generations, uint32_t monitor_count) {
+  confirmation_times_.set_answer(monitor, time, generations, monitor_count);
+  if (const std::optional<TimePoint> majority_time = confirmation_times_.find_majority_value();
+      majority_time > confirmation_time_.load()) {
+    confirmed_version_.store(
+        version);  // First, so that no reader pairs the time with an older one.
+    confirmation_time_.store(*majority_time);
+  }
+}
+
 void RenewableLease::add_grant(MonitorId monitor, TimePoint expiry, const Generations& generations,
                                uint32_t monitor_count, TimePoint now) {
   if (const TimePoint* grant = grants_.find_value(monitor); grant != nullptr && *grant >= expiry) {

@@ -47,6 +47,8 @@ class RequestHandler {
     if (!decision) {
       co_return forward_error(decision);
     }
+    raise_floors_to_reports(monitor_->get_view(), monitor_->collect_current_evidence(),
+                            decision->view);
     co_return co_await commit_decision(std::move(*decision));
   }
 

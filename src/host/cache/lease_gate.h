@@ -18,6 +18,7 @@ class LeaseGate {
   void wait_for_lease(Callback<> done);
   // As Lease::promise_expiry().
   TimePoint promise_lease_expiry() { return lease_->promise_expiry(); }
+  const Lease& get_lease() const { return *lease_; }
 
  protected:
   LeaseGate(EventLoop& loop, std::shared_ptr<const Lease> lease);

@@ -322,6 +322,7 @@ class DiskManagerImpl final : public DiskManager {
       ++running_count_;
       allocator_.shrink_idle_pools();
       co_await recovery_.run_cleanup();
+      co_await collector_.resume_deferred_merges();
       finish_running_task();
     }
   }

@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "base/counters.h"
 #include "host/disk/move/change_tracker.h"
+#include "host/disk/redundancy.h"
 #include "host/pairs/request_router.h"
 
 namespace fencevol {
@@ -21,6 +22,9 @@ constexpr Duration first_pause_timeout = 50ms;
 constexpr int max_pause_count = 8;
 constexpr Duration drain_poll_interval = 100us;
 constexpr Duration max_drain_poll_interval = 10ms;
+constexpr Duration floor_poll_interval = 5ms;
+// The monitors learn a position from the next heartbeat of its primary.
+constexpr Duration floor_request_interval = 50ms;
 constexpr Backoff creation_backoff{2ms, 256ms};
 
 Task<Status> confirm_name(PairTable& pairs, NameClaim claim, Cancellation cancellation) {
@@ -48,7 +52,38 @@ Task<Status> run_until_stop(PairTable& pairs, Task<Status> task) {
   return race_tasks(std::move(tasks));
 }
 
+Task<Status> poll_floors(EventLoop& loop, SideHandle& side, HostReport positions) {
+  while (const MoveSide* current = side.get_side()) {
+    const View& view = current->get_volume().get_view();
+    Status status = check_targets_in_sync(view, side.get_pair()->get_index());
+    if (!status || have_floors_reached(view, positions)) {
+      co_return status;
+    }
+    co_await sleep_for(loop, floor_poll_interval);
+  }
+  co_return side.check_epoch();
+}
+
+// It never ends. If its requests have no effect, the floors still follow within seconds.
+Task<Status> request_floors(PairTable& pairs, PairIndex pair) {
+  for (Duration interval = floor_request_interval;; interval += interval / 4) {
+    co_await sleep_for(pairs.get_context().loop, interval);
+    std::ignore = co_await pairs.get_filter_writer(pair).request_floors();
+  }
+}
+
 }  // namespace
+
+Task<Status> wait_for_floors(PairTable& pairs, SideHandle& side) {
+  Result<HostReport> positions = co_await side.run_task(&MoveSide::read_commit_positions);
+  if (!positions) {
+    co_return forward_error(positions);
+  }
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(poll_floors(pairs.get_context().loop, side, std::move(*positions)));
+  tasks.push_back(request_floors(pairs, side.get_pair()->get_index()));
+  co_return co_await race_tasks(std::move(tasks));
+}
 
 Cancellation add_name_claim(PairTable& pairs, const NameClaim& claim,
                             const Cancellation& cancellation) {
@@ -75,10 +110,6 @@ Task<Status> DiskMove::run_move(std::string name, Cancellation cancellation) {
     pairs_.get_context().events.record_event(
         "disk_moved", name,
         fmt::format("from pair {} to pair {}", progress_.source, entry_.move->destination));
-    destination_.close_side();
-    // After a failure, the settlement deletes it.
-    std::ignore = co_await supervise_(source_.run_task(&MoveSide::delete_entry));
-    pairs_.get_filter_writer(progress_.source).request_rebuild();
   }
   co_return status;
 }
@@ -91,15 +122,8 @@ Status DiskMove::check_sides() const {
   if (source_.get_side()->is_abort_requested()) {
     return make_error(ErrorCode::busy, "another client has opened it during the move");
   }
-  // The deletion of the source would otherwise leave old data with one copy.
-  const View& view = destination_.get_side()->get_volume().get_view();
-  for (uint32_t index = 0; index < view.targets.size(); ++index) {
-    if (!view.is_fully_in_sync(TargetId{index}) || view.targets[index].is_store_lost()) {
-      return make_error(ErrorCode::unavailable, "{} of pair {} is not in sync; see `fencevol wait`",
-                        view.targets[index].name, destination_.get_pair()->get_index());
-    }
-  }
-  return {};
+  return check_targets_in_sync(destination_.get_side()->get_volume().get_view(),
+                               destination_.get_pair()->get_index());
 }
 
 Status DiskMove::check_clients() const {
@@ -158,6 +182,10 @@ Task<Status> DiskMove::copy_until_paused(Cancellation cancellation) {
   increment_counter<"move.copy_started">();
   const std::vector<DiskRange> whole_disk{{0, entry_.size}};
   Status status = co_await copy_ranges(whole_disk, /*is_first_pass=*/true);
+  // I26: a settlement takes a missing copy for a disk that was deleted after its move.
+  if (status) {
+    status = co_await wait_for_floors(pairs_, destination_);
+  }
   if (status) {
     status = co_await confirm_change(cancellation);
   }
@@ -215,6 +243,7 @@ Task<Result<bool>> DiskMove::try_copy_remainder(Duration timeout) {
   if (!clients_->try_pause_clients()) {
     co_return false;
   }
+  increment_counter<"move.pause_started">();
   pause_start_ = loop_.get_time();
   has_clients_ = source_.get_side()->count_handles() != 0;
   if (has_clients_) {
@@ -228,6 +257,10 @@ Task<Result<bool>> DiskMove::try_copy_remainder(Duration timeout) {
     tasks.push_back(copy_changes());
     tasks.push_back(copy_header());
     status = co_await run_concurrently(std::move(tasks));
+  }
+  // I26: a resync can give a store the activation before the data.
+  if (status && pause_start_) {
+    status = co_await destination_.run_task(&MoveSide::confirm_copies);
   }
   if (status = status.and_then([this] { return check_clients(); }); !status) {
     co_return forward_error(status);

@@ -19,6 +19,10 @@ struct NameClaim {
 Cancellation add_name_claim(PairTable& pairs, const NameClaim& claim,
                             const Cancellation& cancellation);
 
+// I26: completes when every store of the pair of `side` has the commits that
+// MoveSide::read_commit_positions() covers, and a restart would refuse an older copy of it.
+Task<Status> wait_for_floors(PairTable& pairs, SideHandle& side);
+
 class DiskMove {
  public:
   // Runs a task, and cancels it if the host stops, a pair has an outage, or the caller has gone.
@@ -34,7 +38,7 @@ class DiskMove {
         supervise_(std::move(supervise)),
         pause_timer_(loop_.create_timer([this] { resume_clients(); })) {}
 
-  // Do not cancel it. After an error, either entry may be unsettled.
+  // Do not cancel it. It leaves the source to a settlement, and after an error also the copy.
   Task<Status> run_move(std::string name, Cancellation cancellation);
 
  private:

@@ -57,6 +57,12 @@ Task<Result<MoveProgress>> MoveService::run_move(std::string name, PairIndex des
   const Status status = co_await prepare_and_move(sides, name, destination, cancellation);
   for (const auto& side : sides) {
     side->close_side();
+  }
+  if (status && !sides.empty()) {
+    // It deletes the source. After a failure, the settlements below do.
+    std::ignore = co_await settle_move(name, sides.front()->get_pair()->get_index(), cancellation);
+  }
+  for (const auto& side : sides) {
     request_settlement(name, side->get_pair()->get_index());
   }
   const MoveProgress progress = running_moves_.extract(name).mapped();
@@ -253,7 +259,16 @@ Task<Status> MoveService::run_settlement(Sides& sides, std::string name, PairInd
       get_volume_epoch(destination) != record.destination_volume_epoch;
   const bool has_copy = destination.get_side()->get_entry().id != 0;
   increment_counter<"move.settled">();
-  if (is_committed && is_destination_rolled_back && (has_copy || copy->id == 0)) {
+  bool is_copy_incomplete = is_destination_rolled_back && (has_copy || copy->id == 0);
+  // Old copies of the destination's stores can lack the header, which precedes the commit.
+  if (is_committed && has_copy && !is_copy_incomplete) {
+    const Result<DiskHeader> header = co_await destination.run_task(&MoveSide::read_header);
+    if (!header) {
+      co_return forward_error(header);
+    }
+    is_copy_incomplete = !header->former_pairs.has_pair(record.source);
+  }
+  if (is_committed && is_copy_incomplete) {
     // The source is intact, unlike the copy, and nothing remains of any later write.
     status = co_await source.run_task(&MoveSide::activate_entry);
     if (status && has_copy) {
@@ -268,6 +283,9 @@ Task<Status> MoveService::run_settlement(Sides& sides, std::string name, PairInd
                                                         : &MoveSide::delete_entry);
   } else if (has_copy) {
     status = co_await keep_unverified_copy(destination);
+  }
+  if (status && is_committed) {
+    status = co_await wait_for_floors(pairs_, destination);
   }
   if (status && is_committed) {
     status = co_await source.run_task(&MoveSide::delete_entry);

@@ -30,6 +30,10 @@ Task<Status> NameFilterWriter::add_names(const std::vector<std::string>& names,
   co_return status;
 }
 
+Task<Status> NameFilterWriter::request_floors() {
+  return commit_change({context_.cluster.cluster_id, NameAddition{}});
+}
+
 Task<Status> NameFilterWriter::reset_filter() {
   return commit_change({context_.cluster.cluster_id, NameFilterReset{}});
 }

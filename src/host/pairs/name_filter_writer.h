@@ -14,10 +14,12 @@ class NameFilterWriter {
   NameFilterWriter(const NodeContext& context, const PairClient& pair, NameChecker check_names)
       : context_(context), pair_(pair), check_names_(std::move(check_names)) {}
 
-  // These two wait without a limit for the commit, and may be cancelled. They fail if the host has
+  // These wait without a limit for the commit, and may be cancelled. They fail if the host has
   // no epoch in the pair. See NameAddition and NameFilterReset for the locks that they require.
   Task<Status> add_names(const std::vector<std::string>& names, bool moves_clients);
   Task<Status> reset_filter();
+  // The same for an empty addition, which makes the monitors raise the pair's floors at once.
+  Task<Status> request_floors();
 
   // The filter may have hashes of names that no longer exist.
   void request_rebuild() { is_rebuild_requested_ = true; }

@@ -109,23 +109,17 @@ void save_known_commits(PolicyRound& round) {
 // report of a primary that has gone is saved at once, before its successor's report replaces it.
 void raise_committed_floors(PolicyRound& round) {
   const Duration age = round.evidence.now - round.timers.floor_update_time;
-  std::vector<const ShardReport*> advanced;
-  bool is_due = round.draft.has_changes();
+  bool is_due = false;
   for (uint32_t index = 0; index < round.view.shards.size(); ++index) {
     const ShardEntry& entry = round.view.shards[index];
     const ShardReport* report = find_serving_report(round.view, round.evidence, ShardId{index});
     if (report != nullptr && report->committed_position > entry.committed_floor) {
-      advanced.push_back(report);
-      is_due = is_due || age >= floor_update_interval ||
+      is_due = is_due || round.draft.has_changes() || age >= floor_update_interval ||
                !round.evidence.get_target(entry.primary).is_recent;
     }
   }
-  if (!is_due) {
-    return;
-  }
-  for (const ShardReport* report : advanced) {
-    LogPosition& floor = round.draft.edit_view().shards[to_integer(report->shard)].committed_floor;
-    floor = std::max(floor, report->committed_position);
+  if (is_due) {
+    raise_floors_to_reports(round.view, round.evidence, round.draft.edit_view());
     round.timers.floor_update_time = round.evidence.now;
   }
 }
@@ -179,6 +173,16 @@ std::vector<ShardId> select_newest_shards(const View& view, const Evidence& evid
 }
 
 }  // namespace
+
+void raise_floors_to_reports(const View& view, const Evidence& evidence, View& next) {
+  for (uint32_t index = 0; index < view.shards.size(); ++index) {
+    const ShardReport* report = find_serving_report(view, evidence, ShardId{index});
+    if (report != nullptr && report->committed_position > view.shards[index].committed_floor) {
+      LogPosition& floor = next.shards[index].committed_floor;
+      floor = std::max(floor, report->committed_position);
+    }
+  }
+}
 
 std::optional<Decision> decide_next_view(const View& view, const Evidence& evidence,
                                          const Settings& settings, PolicyTimers& timers) {

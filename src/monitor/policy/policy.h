@@ -114,6 +114,10 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
 void record_outages(const View& view, const Evidence& evidence, const Settings& settings,
                     PolicyTimers& timers);
 
+// I26: raises each committed_floor of `next`, a successor of `view`, to the position that the
+// shard's primary has reported.
+void raise_floors_to_reports(const View& view, const Evidence& evidence, View& next);
+
 // The operator override of I12 and I16: makes `target` the only in-sync replica of each shard that
 // has no serving primary. They start only after decide_override_confirmation().
 Result<Decision> decide_forced_primary(const View& view, const Evidence& evidence, TargetId target);

@@ -412,6 +412,73 @@ TEST_P(RolledBackMove, IntactSourceStaysTheDisk) {
   verify_disk();
 }
 
+// K908: all machines lose power, and both stores of the destination return as old copies.
+class OldDestination : public RolledBackMove {
+ protected:
+  void copy_stores() {
+    stores_.clear();
+    for (ClusterNode* target : get_targets(1)) {
+      stores_.push_back(target->machine.get_disk().take_snapshot());
+    }
+  }
+
+  void wait_for_commit() {
+    ASSERT_TRUE(simulator.run_until(
+        [&] { return named_counter<"move.commit_started"> > commit_count; }, 10s));
+  }
+
+  void restart_with_old_stores() {
+    cut_power(cluster.get_nodes(Role::monitor));
+    cut_all_power();
+    for (size_t index = 0; index < stores_.size(); ++index) {
+      get_targets(1)[index]->machine.get_disk().restore_snapshot(stores_[index]);
+    }
+    for (const auto& nodes : {cluster.get_nodes(Role::monitor), get_targets(0), get_targets(1),
+                              cluster.get_nodes(Role::host)}) {
+      start_nodes(nodes);
+    }
+  }
+
+  bool is_destination_serving() {
+    const auto status = simulator.run_task(cluster.get_pair(1).fetch_status());
+    return std::ranges::all_of(status.value().shards, &ShardStatus::is_serving);
+  }
+
+ private:
+  std::vector<DiskSnapshot> stores_;
+};
+
+TEST_P(OldDestination, StoresWithoutTheCopyAreRefused) {
+  copy_stores();
+  ASSERT_NO_FATAL_FAILURE(wait_for_commit());
+  simulator.run_for(20ms);
+  restart_with_old_stores();
+  EXPECT_FALSE(is_destination_serving());
+}
+
+TEST_P(OldDestination, StoresWithoutTheActivationAreRefusedOnceTheSourceIsGone) {
+  ASSERT_NO_FATAL_FAILURE(wait_for_commit());
+  copy_stores();
+  ASSERT_TRUE(simulator.run_until([&] { return tasks.is_empty(); }, 10s));
+  ASSERT_TRUE(list_disks(PairIndex{}).empty());
+  restart_with_old_stores();
+  EXPECT_FALSE(is_destination_serving());
+}
+
+TEST_P(OldDestination, CopyWithoutItsHeaderDoesNotBecomeTheDisk) {
+  const uint64_t pause_count = named_counter<"move.pause_started">;
+  ASSERT_TRUE(
+      simulator.run_until([&] { return named_counter<"move.pause_started"> > pause_count; }, 10s));
+  copy_stores();
+  ASSERT_NO_FATAL_FAILURE(wait_for_commit());
+  simulator.run_for(20ms);
+  restart_with_old_stores();
+  std::ignore = list_disks(destination);
+  simulator.run_for(20s);
+  EXPECT_TRUE(list_disks(destination).empty());
+  verify_disk();
+}
+
 TEST_P(SingleMove, DiskStaysForAnOwnerWhoseHostHasJustJoined) {
   const HostEpoch epoch = fetch_vm_host_entry().epoch;
   crash_and_restart_vm_host();
@@ -534,6 +601,7 @@ TEST_P(InterruptedCommits, AttachmentResumesInThePairOfItsDisk) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SingleMove, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, RolledBackMove, testing::Values(2, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, OldDestination, testing::Values(2, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedCommits, testing::Values(1, 2, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultlessMoves, testing::Range<uint64_t>(0, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultyMoves,

@@ -1,4 +1,6 @@
-// A rollback keeps a disk's new size, and loses the zeros that were written with it.
+// A rollback keeps the metadata of a resize or a merge, and loses the data that was written with
+// it.
+#include "host/host_admin.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -17,6 +19,12 @@ class ResizeRollback : public Scenario {
     ASSERT_TRUE(simulator.run_task(cluster.shrink_disk(0, disk, 1, 10s)));
   }
   void regrow_disk() { ASSERT_TRUE(simulator.run_task(cluster.regrow_disk(0, disk, 10s))); }
+
+  template <class Request>
+  void run_command(Request request) {
+    ASSERT_TRUE(simulator.run_task(call_host(cluster.get_controller_loop(),
+                                             cluster.get_config().hosts[0].address, request, 10s)));
+  }
 
   void stop_second_target() {
     cluster.get_observer().allow_rollback(cluster.get_time());
@@ -69,6 +77,17 @@ TEST_F(ResizeRollback, GrowthBeforeItExposesNoOldData) {
   regrow_disk();
   force_second_target_with_new_metadata();
   expect_old_data_only_in_first_cell();
+}
+
+// K905.
+TEST_F(ResizeRollback, SnapshotDeletionBeforeItUndoesNoEarlierWrite) {
+  const std::string snapshot = history.disks[disk].name + "@old";
+  run_command(CreateSnapshotsRequest{{snapshot}});
+  const CellValue value = save_blocks(open_client(0), 0);
+  stop_second_target();
+  run_command(DeleteSnapshotsRequest{{snapshot}});
+  force_second_target_with_new_metadata();
+  EXPECT_EQ(read_block(open_client(1), 0), value);
 }
 
 }  // namespace

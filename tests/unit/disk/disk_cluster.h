@@ -21,8 +21,13 @@ class SwitchedLease final : public Lease {
   TimePoint promise_expiry() const override { return TimePoint::max(); }
   bool is_held(TimePoint) const override { return is_on; }
   Duration get_held_duration(TimePoint) const override { return is_on ? 1h : 0h; }
+  bool is_view_confirmed(uint64_t version, TimePoint) const override {
+    return version >= newest_version;
+  }
+  void request_heartbeat() const override {}
 
   bool is_on = true;
+  uint64_t newest_version = 0;  // Of a view that the monitors have, and the host may lack.
 };
 
 class DiskCluster {

@@ -11,6 +11,8 @@ class SwitchedLease final : public Lease {
   TimePoint promise_expiry() const override { return TimePoint::max(); }
   bool is_held(TimePoint) const override { return is_granted; }
   Duration get_held_duration(TimePoint) const override { return is_granted ? 1h : 0h; }
+  bool is_view_confirmed(uint64_t, TimePoint) const override { return true; }
+  void request_heartbeat() const override {}
 
   bool is_granted = true;
 };

@@ -19,6 +19,8 @@ class HeldLease final : public Lease {
   TimePoint promise_expiry() const override { return TimePoint::max(); }
   bool is_held(TimePoint) const override { return true; }
   Duration get_held_duration(TimePoint) const override { return 1h; }
+  bool is_view_confirmed(uint64_t, TimePoint) const override { return true; }
+  void request_heartbeat() const override {}
 };
 
 // Commits each record 200 us after it is appended, unless commits are held.

@@ -4,6 +4,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "host/disk/redundancy.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -72,6 +73,21 @@ Task<Status> LayerCollector::collect_all_layers(const std::vector<CatalogEntry>&
     }
   }
   return collect_layers(std::move(owner_ids), /*may_wait=*/false);
+}
+
+Task<> LayerCollector::resume_deferred_merges() {
+  MetadataStore& store = context_.store;
+  if (deferred_owner_ids_.empty() ||
+      !co_await confirm_redundancy(store.get_context(), store.get_volume(),
+                                   store.get_context().node.settings.lease_timeout)) {
+    co_return;
+  }
+  increment_counter<"snapshot.merge_resumed">();
+  const std::set<uint64_t> owner_ids = std::exchange(deferred_owner_ids_, {});
+  const Status status = co_await collect_layers(owner_ids, /*may_wait=*/false);
+  if (is_unavailable(status) || (!status && status.error().code == ErrorCode::busy)) {
+    deferred_owner_ids_.insert(owner_ids.begin(), owner_ids.end());
+  }
 }
 
 // Only the holder of an owner's lock adds a reference to one of its layers, so the scan finds all.
@@ -170,7 +186,13 @@ Task<Status> LayerCollector::merge_layer(LayerGraph& graph, CatalogEntry parent,
   if (status) {
     const bool is_child_writable =
         graph.find_entry(parent.get_owner_id())->get_head_id() == child.id;
-    status = co_await merge_into_child(context_, parent, child.id, is_child_writable);
+    const MergeResult result =
+        co_await merge_into_child(context_, parent, child.id, is_child_writable);
+    status = result.status;
+    if (result.is_deferred) {
+      increment_counter<"snapshot.merge_deferred">();
+      deferred_owner_ids_.insert(parent.get_owner_id());
+    }
   }
   if (!status) {
     co_return status;

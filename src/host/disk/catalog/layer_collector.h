@@ -1,4 +1,4 @@
-// Frees the layers that no name needs, and merges those that only one other layer needs. It keeps
+// Frees the layers that no name needs, and merges those that only one other layer needs. It stores
 // no state, so any host can continue after a crash.
 #pragma once
 
@@ -25,6 +25,8 @@ class LayerCollector {
   // The same for every owner that `entries` shows to need it. Fails with ErrorCode::busy if the
   // maintenance lock of one is taken.
   Task<Status> collect_all_layers(const std::vector<CatalogEntry>& entries);
+  // Call it periodically. Repeats the merges that have lacked the evidence of I26.
+  Task<> resume_deferred_merges();
 
  private:
   Task<Status> collect_layers(std::set<uint64_t> owner_ids, bool may_wait);
@@ -38,6 +40,7 @@ class LayerCollector {
 
   const LayerContext context_;
   ForeignData& foreign_data_;
+  std::set<uint64_t> deferred_owner_ids_;  // After this epoch, RecoveryCleanup finds them.
 };
 
 }  // namespace fencevol

@@ -6,6 +6,7 @@
 #include "host/disk/catalog/layer_merge.h"
 
 #include "base/counters.h"
+#include "host/disk/redundancy.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -17,6 +18,7 @@ constexpr size_t max_batch_extent_count = 32;
 constexpr size_t max_pinned_copy_count = 4;
 constexpr size_t copy_concurrency = 8;
 constexpr size_t run_concurrency = 16;
+constexpr int max_pass_count = 3;
 // An extent changes two map entries, and twice a bit, a mark and a free count.
 constexpr uint32_t batch_transaction_size = get_transaction_size(
     8 * max_batch_extent_count,
@@ -59,6 +61,8 @@ class LayerMerge {
     }
     co_return first_failure_;
   }
+
+  bool has_deferred_copies() const { return has_deferred_copies_; }
 
  private:
   using Batch = std::vector<ExtentMerge>;
@@ -110,6 +114,20 @@ class LayerMerge {
     return merge;
   }
 
+  bool has_blocks_to_copy(const ExtentMerge& merge) const {
+    return merge.needs_copy() && (is_upward_ || get_mapping(merge.child) != 0);
+  }
+
+  // Keeps both copies of each extent that has blocks to copy.
+  void defer_copies(Batch& batch, const Status& reason) {
+    for (ExtentMerge& merge : batch) {
+      if (has_blocks_to_copy(merge)) {
+        merge.status = reason;
+        has_deferred_copies_ = true;
+      }
+    }
+  }
+
   Task<Result<Batch>> select_batch(uint64_t begin, uint64_t end) {
     const Result<MapPins> pins = co_await pin_maps(begin, LockMode::shared);
     if (!pins) {
@@ -122,13 +140,22 @@ class LayerMerge {
          ++begin) {
       if (const ExtentMerge merge = read_entries(*pins, begin); merge.parent != 0) {
         batch.push_back(merge);
-        copy_count += merge.needs_copy() && (is_upward_ || merge.child != 0) ? 1 : 0;
+        copy_count += has_blocks_to_copy(merge) ? 1 : 0;
       }
     }
     co_return batch;
   }
 
   Task<Status> merge_batch(Batch& batch) {
+    const NodeContext& node = store_.get_context();
+    if (const Status status = check_targets_in_sync(volume_.get_view(), node.cluster.pair);
+        !status) {
+      defer_copies(batch, status);
+      if (std::ranges::none_of(batch,
+                               [](const ExtentMerge& merge) { return merge.status.has_value(); })) {
+        co_return {};
+      }
+    }
     if (is_upward_) {
       co_await for_each_merge(batch, &LayerMerge::map_child_extent);
     }
@@ -138,7 +165,9 @@ class LayerMerge {
       if (!pins) {
         co_return forward_error(pins);
       }
-      co_await copy_batch(*pins, batch);
+      if (Status status = co_await copy_batch(*pins, batch); !status) {
+        co_return status;
+      }
     }
     Transaction transaction =
         co_await store_.get_journal().start_transaction(batch_transaction_size);
@@ -147,7 +176,9 @@ class LayerMerge {
       co_return forward_error(pins);
     }
     if (is_child_writable_) {
-      co_await copy_batch(*pins, batch);
+      if (Status status = co_await copy_batch(*pins, batch); !status) {
+        co_return status;
+      }
     }
     co_await for_each_merge(batch, &LayerMerge::reclaim_hidden_blocks, /*includes_failed=*/true);
     co_return co_await replace_entries(transaction, *pins, batch);
@@ -173,8 +204,8 @@ class LayerMerge {
     co_return extent ? Status{} : forward_error(extent);
   }
 
-  // Afterwards the child's data and mappings are committed, and so are the copies.
-  Task<> copy_batch(const MapPins& pins, Batch& batch) {
+  // Afterwards the child's data and mappings are committed, and the copies are on every store.
+  Task<Status> copy_batch(const MapPins& pins, Batch& batch) {
     for (ExtentMerge& merge : batch) {
       const Status status = std::exchange(merge, read_entries(pins, merge.disk_extent)).status;
       merge.status = status.and_then([&] { return merge.status; });
@@ -188,6 +219,17 @@ class LayerMerge {
     context_.map.record_dependency(child_, child_.disk_id,
                                    {batch.front().disk_extent * extent_size, 1});
     co_await await_callback([this](auto done) { context_.io.flush(child_, std::move(done)); });
+    if (std::ranges::none_of(batch, std::bind_front(&LayerMerge::has_blocks_to_copy, this))) {
+      co_return {};
+    }
+    // I26. Another host may be waiting for the pins, and would have this one fenced.
+    const NodeContext& node = store_.get_context();
+    Status status =
+        co_await confirm_redundancy(node, volume_, node.node.settings.fence_timeout / 4);
+    if (is_unavailable(status)) {
+      defer_copies(batch, std::exchange(status, {}));
+    }
+    co_return status;
   }
 
   ExtentAddress get_address(MapEntry entry) const {
@@ -323,14 +365,25 @@ class LayerMerge {
   const bool is_child_writable_;
   DiskWriteState child_;
   Status first_failure_;
+  bool has_deferred_copies_ = false;
 };
 
 }  // namespace
 
-Task<Status> merge_into_child(const LayerContext& context, CatalogEntry parent, uint64_t child_id,
-                              bool is_child_writable) {
-  LayerMerge merge(context, std::move(parent), child_id, is_child_writable);
-  co_return co_await merge.merge_layer();
+Task<MergeResult> merge_into_child(const LayerContext& context, CatalogEntry parent,
+                                   uint64_t child_id, bool is_child_writable) {
+  const NodeContext& node = context.store.get_context();
+  for (int pass = 1;; ++pass) {
+    LayerMerge merge(context, parent, child_id, is_child_writable);
+    const Status status = co_await merge.merge_layer();
+    const bool has_timed_out = !status && status.error().code == ErrorCode::timeout;
+    // Without the pins, the disk's requests do not wait for the monitors too.
+    if (!has_timed_out || pass == max_pass_count ||
+        !co_await confirm_redundancy(node, context.store.get_volume(),
+                                     node.node.settings.lease_timeout)) {
+      co_return MergeResult{status, has_timed_out || merge.has_deferred_copies()};
+    }
+  }
 }
 
 }  // namespace fencevol

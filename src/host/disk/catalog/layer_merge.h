@@ -15,10 +15,16 @@ struct LayerContext {
   const Cancellation& cancellation;  // Of the host's clean stop.
 };
 
+struct MergeResult {
+  Status status;
+  bool is_deferred = false;  // confirm_redundancy() has failed, so a later merge can do more.
+};
+
 // Requires the owner's maintenance lock, and that `parent` is no head. On success `parent` is
 // empty. An extent with lost or unreadable data stays, and so does one for which the store has no
-// space, except for its blocks that the child hides; the other extents are still merged.
-Task<Status> merge_into_child(const LayerContext& context, CatalogEntry parent, uint64_t child_id,
-                              bool is_child_writable);
+// space, except for its blocks that the child hides; the other extents are still merged. While
+// confirm_redundancy() fails, each extent that needs a copy stays too.
+Task<MergeResult> merge_into_child(const LayerContext& context, CatalogEntry parent,
+                                   uint64_t child_id, bool is_child_writable);
 
 }  // namespace fencevol

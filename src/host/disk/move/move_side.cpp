@@ -5,6 +5,7 @@
 #include "host/disk/catalog/disk_name.h"
 #include "host/disk/layers/layer_lookup.h"
 #include "host/disk/move/change_tracker.h"
+#include "host/disk/redundancy.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -282,6 +283,18 @@ bool MoveSide::is_moved_client(std::optional<uint64_t> reopened_id,
                                std::optional<ClientToken> token) const {
   return moved_tokens_ &&
          (token ? std::ranges::count(*moved_tokens_, *token) != 0 : reopened_id == entry_.id);
+}
+
+Task<Status> MoveSide::confirm_copies() {
+  const NodeContext& node = context_.layers.store.get_context();
+  return confirm_redundancy(node, volume_, node.node.settings.stall_timeout);
+}
+
+// Only a commit of its own tells a host how far the other hosts have advanced the log.
+Task<Result<HostReport>> MoveSide::read_commit_positions() {
+  const Status status = co_await context_.layers.store.get_journal().rewrite_ring_block(
+      get_ring_begin(volume_.get_identity().host));
+  co_return status.map([this] { return volume_.get_report(); });
 }
 
 Task<Result<CatalogEntry>> MoveSide::read_entry(std::string name) {

@@ -73,6 +73,11 @@ class MoveSide {
   Task<Status> write_header(DiskHeader header, std::vector<ClientToken> tokens);
   bool is_moved_client(std::optional<uint64_t> reopened_id, std::optional<ClientToken> token) const;
 
+  // As confirm_redundancy().
+  Task<Status> confirm_copies();
+  // The positions of the result cover this host's commits, and every commit of the metadata shard.
+  Task<Result<HostReport>> read_commit_positions();
+
   // For a settlement. Returns the committed entry of `name`, whose id is zero if there is none.
   Task<Result<CatalogEntry>> read_entry(std::string name);
   // Tries to take the maintenance lock of `disk_id`, after a probe that gets a silent holder

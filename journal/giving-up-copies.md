@@ -1,0 +1,41 @@
+# When a merge or a move may give up a copy
+
+Both copy old data, and then free the original. A commit of the copy is not enough (K905, K908): `force` can select a store that has missed it, and
+a restart accepts old copies of both stores that reach the floor. Either then costs data that was saved long before. The rule is I26, and
+`src/host/disk/redundancy.h` has its evidence.
+
+## Merges
+
+A merge stays within one pair, so an old copy of a store is only an earlier prefix of it. It needs to know that both stores have the copy.
+Under a running disk it needs that for each batch of four extents, while it holds the map's pins.
+
+| Evidence | Verdict |
+|---|---|
+| The host's view, before the batch | Only a shortcut. A target can be excluded during the copy, and the view arrives later |
+| The floors | Rejected. They follow every 5 s. Copying many batches before one wait doubles their space, and an extent that is written meanwhile must be copied again |
+| A count of copies in `CommitNotice` | Rejected. It costs nothing, but needs a new wire version, so merges would be unsafe or impossible until `upgrade finalize` |
+| A request to the backup | Rejected. A TLS handshake for each batch, and a host need not reach that target |
+| A heartbeat after the copy's commit | Chosen. Each answer has the monitor's accepted version. If a majority has none above the host's view, no exclusion has escaped the host. Release 0.3.0 answers it too |
+
+A monitor whose drive stalls keeps an accepted view uncommitted, so the confirmation can fail while the lease is held. The wait under the pins therefore
+ends after a quarter of `fence_timeout`, and the merge waits without them before it tries again.
+
+A deferred merge is not stored. Its host repeats it once the pair is redundant, and after that host's epoch the usual cleanup finds it.
+Extents that only move to the child's map, or that a trim hides, are merged in a degraded pair too.
+
+## Moves
+
+The source is in another pair, which continues, so the destination's floors must cover the copy.
+
+| Step | Evidence before it | Without it |
+|---|---|---|
+| The pause | The floors cover the first pass | Old stores lack the entry. A settlement takes that for a disk that was deleted after its move, and deletes the source |
+| The commit | A heartbeat confirms that both stores have the remainder | Half a resync gives a store the activation without the last writes |
+| The activation by a settlement | The copy has its header | Old stores have the first pass, but not the settings and the last writes. The source becomes the disk again |
+| The source's deletion | The floors cover the activation | Old stores have an `incoming` entry without a source, which counts as garbage |
+
+Only the settlement deletes a source now; the mover runs one. The second step waits for no floor, because the clients are paused. Old stores from within that pause
+can therefore lack writes of its last milliseconds, as they would without a move.
+
+To get the floors early, the host sends an empty addition to the name filter, and the monitors put the current floors into each view that changes the filter.
+A new request would have needed a new wire version.
