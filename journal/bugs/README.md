@@ -428,3 +428,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1190](K1190-invalid-reply-aborts-a-host.md): A primary's invalid reply aborts a host
 - [K905](K905-merge-while-a-target-is-down.md): After `force`, a disk whose snapshot had been deleted lost old writes
 - [K908](K908-moved-disk-and-old-stores.md): A moved disk vanished with old copies of the destination's stores
+- [K1020](K1020-tests-on-an-overloaded-machine.md): Four tests fail on an overloaded machine

@@ -1,7 +1,5 @@
 #include "cli/admin_client.h"
 
-#include "monitor/monitor_admin.h"
-
 namespace fencevol {
 namespace {
 
@@ -50,6 +48,17 @@ Status run_admin_command(const ClusterConfig& cluster,
 Task<Result<SpareState>> fetch_spare_state(EventLoop& loop, std::string address) {
   return call_remote<SpareState>(loop, Endpoint{std::move(address), spare_channel}, GetSpareState{},
                                  query_timeout);
+}
+
+Task<Result<ClusterStatus>> wait_for_quorum(AdminContext context, Duration timeout) {
+  const TimePoint deadline = context.loop.get_time() + timeout;
+  while (true) {
+    Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
+    if ((status && status->has_quorum) || context.loop.get_time() >= deadline) {
+      co_return status;
+    }
+    co_await sleep_for(context.loop, probe_retry_interval);
+  }
 }
 
 Task<Result<std::vector<Event>>> fetch_node_events(EventLoop& loop, NodeRole role,

@@ -5,6 +5,7 @@
 #include "base/pair_config.h"
 #include "cluster/spare_messages.h"
 #include "host/host_admin.h"
+#include "monitor/monitor_admin.h"
 #include "runtime/loop/concurrency.h"
 #include "runtime/system_runtime.h"
 #include "target/target_admin.h"
@@ -66,6 +67,10 @@ Task<std::vector<Result<Response>>> call_each_target(AdminContext context, Reque
 }
 
 Task<Result<SpareState>> fetch_spare_state(EventLoop& loop, std::string address);
+
+// Returns the first status with a quorum, or else the last one within `timeout`. It outlasts an
+// election and slow monitors.
+Task<Result<ClusterStatus>> wait_for_quorum(AdminContext context, Duration timeout);
 
 // Answered at once, in every state.
 Task<Result<std::vector<Event>>> fetch_node_events(EventLoop& loop, NodeRole role,

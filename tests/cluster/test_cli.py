@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import stat
+import subprocess
 
 import nbd
 import pytest
@@ -302,3 +303,17 @@ def test_two_clusters_run_at_once(cluster):
         run_qemu_io(other_cluster.hosts[0], "same-name", "read -P 2 0 4k")
         other_cluster.stop_cluster()
     run_qemu_io(cluster.hosts[0], "same-name", "read -P 1 0 4k")
+
+
+@pytest.mark.parametrize("command", ["check", "scrub"])
+def test_command_outlasts_slow_monitors(cluster, command):
+    """K1020: one query of the monitors takes at most 2 s, and the command makes up to three."""
+    for monitor in cluster.monitors:
+        monitor.pause_process()
+    arguments = [FENCEVOL, "--config", cluster.config_path, command]
+    with subprocess.Popen(arguments, stderr=subprocess.PIPE, text=True) as process:
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(8)
+        for monitor in cluster.monitors:
+            monitor.resume_process()
+        assert "monitor" not in process.communicate()[1]

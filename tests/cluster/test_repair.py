@@ -24,11 +24,11 @@ IS_VICTIM_MAP = store_damage.include_mirror(store_damage.match_map_block(DATA_OF
 
 
 @pytest.fixture
-def cluster(unstarted_cluster):
+def cluster(unstarted_cluster, request):
     """Has data on the disks "victim" and "other". No host caches their metadata."""
     cluster = unstarted_cluster
     settings = ["target.cache_size=0", "host.dirty_timeout=10min", "host-1:host.cache_size=4M"]
-    cluster.start_cluster(volume_size="4G", settings=settings)
+    cluster.start_cluster(volume_size="4G", settings=settings + getattr(request, "param", []))
     cluster.run_cli("disk", "create", "victim", "other", "--size", VICTIM_SIZE)
     writes = [f"write -P 1 {offset} 64k" for offset in (DATA_OFFSET, MAP_SPAN)]
     run_qemu_io(cluster.hosts[1], "victim", *writes)
@@ -303,6 +303,8 @@ def test_repair_waits_for_a_target_that_fails_as_it_starts(cluster):
     run_qemu_io(cluster.hosts[0], "victim", f"read -P 1 {DATA_OFFSET} 64k")
 
 
+# The failover must not get host-1 fenced before its journal is damaged.
+@pytest.mark.parametrize("cluster", [["fence_timeout=80s", "stall_timeout=80s"]], indirect=True)
 @pytest.mark.parametrize("is_peer_lost", [False, True])
 def test_fence_waits_for_a_journal_block_that_the_peer_may_have(cluster, is_peer_lost):
     writer = connect_handle(cluster.hosts[1], "victim")

@@ -154,9 +154,7 @@ def test_loss_of_the_only_current_store_cancels_the_drain_of_the_peer(cluster):
     assert_written_disk_is_intact(cluster, disk)
 
 
-def test_data_survives_the_loss_of_both_stores(cluster):
-    first, second = cluster.targets
-    disk = create_written_disk(cluster)
+def delete_both_stores(cluster):
     # The monitors learn of both losses together, so neither target leaves.
     for monitor in cluster.monitors:
         monitor.pause_process()
@@ -167,6 +165,19 @@ def test_data_survives_the_loss_of_both_stores(cluster):
         monitor.resume_process()
     wait_until(lambda: len(cluster.list_events("store_lost")) >= 2, "the monitors know")
     assert cluster.wait_for_health("writes_wait")
+
+
+def test_check_does_not_wait_for_a_commit_to_lost_stores(cluster):
+    """K1020: the creation leaves a change of the metadata that cannot commit."""
+    delete_both_stores(cluster)
+    cluster.run_failing_cli("disk", "create", "vm", "--size", "1M", "--timeout", "1s")
+    assert "is lost" in cluster.run_failing_cli("check", "--timeout", "1h")
+
+
+def test_data_survives_the_loss_of_both_stores(cluster):
+    first, second = cluster.targets
+    disk = create_written_disk(cluster)
+    delete_both_stores(cluster)
     for command in (["check"], ["scrub"], ["target", "drain", second.name]):
         assert "is lost" in cluster.run_failing_cli(*command)
     assert_stop_is_refused(first)

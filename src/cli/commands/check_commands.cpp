@@ -15,6 +15,7 @@ namespace {
 
 // A shard that moves between the targets during a comparison can be missed by both.
 constexpr int max_comparison_attempt_count = 5;
+constexpr Duration quorum_timeout = 20s;
 constexpr Duration journal_check_timeout = 1min;
 constexpr Duration abandon_timeout = 5s;
 
@@ -180,13 +181,28 @@ void print_check_text(const Json& output) {
              output["shards"]["count"].dump());
 }
 
+// The hosts' part would wait for a commit, which no target with a lost store makes.
+Status check_metadata_has_store(const View& view) {
+  const ShardEntry& entry = view.get_shard(metadata_shard);
+  const auto is_lost = [&view](TargetId target) { return view.get_target(target).is_store_lost(); };
+  if (!entry.in_sync.empty() && std::ranges::all_of(entry.in_sync, is_lost)) {
+    return make_error(ErrorCode::unavailable,
+                      "the store of every in-sync target is lost; see `fencevol status`");
+  }
+  return {};
+}
+
 Task<Result<Json>> check_pair(AdminContext context, CheckOptions options, Duration timeout) {
-  const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
+  const Result<ClusterStatus> status =
+      co_await wait_for_quorum(context, std::min(timeout, quorum_timeout));
   if (!status) {
     co_return forward_error(status);
   }
   if (!status->has_quorum) {
     co_return make_error(ErrorCode::unavailable, "the monitors have no quorum");
+  }
+  if (const Status stores = check_metadata_has_store(status->view); !stores) {
+    co_return forward_error(stores);
   }
   std::vector<std::string> problems;
   RepairReport repair;
@@ -267,7 +283,8 @@ Task<Result<Json>> check_one_of_several_pairs(AdminContext context, CheckOptions
 Task<Result<Json>> scrub_pair(AdminContext context, Duration timeout) {
   const auto responses = co_await call_each_target(context, ScrubRequest{}, timeout);
   // A target that is cut off does not know of its exclusion.
-  const Result<ClusterStatus> status = co_await fetch_cluster_status(context.loop, context.cluster);
+  const Result<ClusterStatus> status =
+      co_await wait_for_quorum(context, std::min(timeout, quorum_timeout));
   const bool has_quorum = status && status->has_quorum;
   const auto is_excluded = [&](const std::string& name, ShardId shard) {
     return has_quorum && to_integer(shard) < status->view.shards.size() &&

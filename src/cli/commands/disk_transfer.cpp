@@ -55,22 +55,19 @@ void catch_termination_signals() {
   }
 }
 
-// Outlasts an election, which must not fail a long import.
-Task<Result<uint64_t>> fetch_epoch_number(AdminContext context, PairIndex index, Duration timeout) {
-  const TimePoint deadline = context.loop.get_time() + timeout;
-  while (true) {
-    const PairSet pairs = co_await discover_pairs(context);
-    Result<ClusterStatus> status =
-        make_error(ErrorCode::unavailable, "no monitor reports pair {}", index);
-    if (to_integer(index) < pairs.get_count()) {
-      const AdminContext pair = pairs.get_context(index);
-      status = co_await fetch_quorum_status(pair.loop, pair.cluster);
+Task<Result<uint64_t>> fetch_epoch_number(AdminContext context, PairIndex pair, Duration timeout) {
+  Result<ClusterStatus> status = co_await wait_for_quorum({context.loop, context.cluster}, timeout);
+  if (status && pair != PairIndex{}) {
+    const PairSet pairs(context, status->view.added_targets);
+    if (to_integer(pair) >= pairs.get_count()) {
+      co_return make_error(ErrorCode::unavailable, "the monitors do not report pair {}", pair);
     }
-    if (status || context.loop.get_time() >= deadline) {
-      co_return status.map([](const ClusterStatus& value) { return value.view.volume_epoch; });
-    }
-    co_await sleep_for(context.loop, poll_interval);
+    status = co_await wait_for_quorum(pairs.get_context(pair), timeout);
   }
+  if (status && !status->has_quorum) {
+    co_return make_error(ErrorCode::unavailable, "the monitors have no quorum");
+  }
+  co_return status.map([](const ClusterStatus& value) { return value.view.volume_epoch; });
 }
 
 Task<Status> check_volume_epoch(AdminContext context, VolumeEpoch epoch, Duration timeout) {
