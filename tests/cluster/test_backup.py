@@ -2,11 +2,12 @@
 
 import json
 import os
+import subprocess
 
 import nbd
 import pytest
 
-from backups import run_manual_step
+from backups import read_guide_script, run_guide_script, run_manual_step
 from clients import open_disk
 from harness import KIB, MIB, run_command
 
@@ -20,12 +21,53 @@ def test_incremental_backup_of_the_manual_has_writes_and_trims(shared_cluster, h
         handle.trim(MIB, MIB)
         handle.zero(8 * KIB, 3 * MIB)
         handle.pwrite(os.urandom(4 * KIB), 6 * MIB)
-        run_manual_step(shared_cluster, disk, 1, tmp_path)
+        run_manual_step(shared_cluster, disk, 1, tmp_path, keeps_snapshots=True)
         assert (tmp_path / "vm-1.raw").read_bytes() == handle.pread(8 * MIB, 0)
-    runs = [line.split() for line in (tmp_path / "changes").read_text().splitlines()]
+    assert [path.name for path in tmp_path.iterdir()] == ["vm-1.raw"]
+    command = ["nbdinfo", "--map=qemu:dirty-bitmap:monday", host.get_uri(f"{disk}@tuesday")]
+    runs = [line.split() for line in run_command(*command).stdout.splitlines()]
     assert [(int(run[0]), int(run[1])) for run in runs if run[3] == "dirty"] == [
         (4 * KIB, 4 * KIB), (MIB, MIB), (3 * MIB, 8 * KIB), (6 * MIB, 4 * KIB)
     ]
+
+
+def fail_incremental_backup(cluster, disk, directory, file_size_limit):
+    """A write across the limit is short, and one beyond it fails, as on a full file system."""
+    script = read_guide_script("backups", 1).replace("vm-1@", f"{disk}@")
+    with pytest.raises(subprocess.CalledProcessError):
+        run_guide_script(cluster, f"ulimit -f {file_size_limit // 512}; trap '' XFSZ\n{script}",
+                         directory)
+    assert "monday" in cluster.run_cli("snapshot", "list", disk)
+    cluster.run_cli("snapshot", "delete", f"{disk}@tuesday")
+
+
+# K909. Without space, the list of changes is cut off. With it, the last write of data is short.
+@pytest.mark.parametrize("file_size_limit", [0, 6 * MIB + 256 * KIB])
+def test_incremental_backup_fails_without_space(shared_cluster, host, tmp_path, file_size_limit):
+    disk = shared_cluster.create_disk(8 * MIB)
+    with open_disk(host, disk) as handle:
+        run_manual_step(shared_cluster, disk, 0, tmp_path)
+        handle.pwrite(os.urandom(MIB), 6 * MIB)
+        fail_incremental_backup(shared_cluster, disk, tmp_path, file_size_limit)
+        run_manual_step(shared_cluster, disk, 1, tmp_path)
+        assert (tmp_path / "vm-1.raw").read_bytes() == handle.pread(8 * MIB, 0)
+
+
+# K910. Both changes leave holes that the next bitmap omits.
+@pytest.mark.parametrize("change", ["zeroing", "rollback"])
+def test_repeated_backup_undoes_the_failed_attempt(shared_cluster, host, tmp_path, change):
+    disk = shared_cluster.create_disk(8 * MIB)
+    with open_disk(host, disk) as handle:
+        run_manual_step(shared_cluster, disk, 0, tmp_path)
+        handle.pwrite(os.urandom(8 * KIB), 2 * MIB)
+        handle.pwrite(os.urandom(4 * KIB), 6 * MIB)
+        fail_incremental_backup(shared_cluster, disk, tmp_path, 4 * MIB)
+        handle.zero(4 * KIB, 2 * MIB)
+    if change == "rollback":
+        shared_cluster.run_cli("snapshot", "rollback", f"{disk}@monday")
+    run_manual_step(shared_cluster, disk, 1, tmp_path)
+    with open_disk(host, disk) as handle:
+        assert (tmp_path / "vm-1.raw").read_bytes() == handle.pread(8 * MIB, 0)
 
 
 def test_clients_list_and_combine_the_contexts(shared_cluster, host):
