@@ -2,6 +2,9 @@
 
 #include <pthread.h>
 #include <sys/mman.h>
+#include <unistd.h>
+
+#include <memory>
 
 #include <algorithm>
 #include <cerrno>
@@ -56,7 +59,13 @@ void HugePageSupply::discard_range(MutableByteView range) {
   if (std::exchange(split_count_, taken_count_) != taken_count_) {
     ::madvise(first_page_, taken_count_ * page_size, MADV_NOHUGEPAGE);
   }
-  ::madvise(range.data(), range.size(), MADV_DONTNEED);
+  // madvise() rounds the length up to whole pages, which may be larger than the caller's buffers.
+  const auto small_page_size = static_cast<size_t>(::getpagesize());
+  void* begin = range.data();
+  size_t size = range.size();
+  if (std::align(small_page_size, small_page_size, begin, size) != nullptr) {
+    ::madvise(begin, size - size % small_page_size, MADV_DONTNEED);
+  }
 }
 
 // If the kernel refuses `advice`, the page is only slower.

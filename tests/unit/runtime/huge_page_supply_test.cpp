@@ -44,6 +44,17 @@ TEST(HugePageSupply, UsesNoMemoryForAnUnusedFirstPageOrADiscardedRange) {
   EXPECT_EQ(std::ranges::count(page.last(page_size / 2), 1), page_size / 2);
 }
 
+// With pages of 16 or 64 KiB, a run of 4 KiB buffers is such a range.
+TEST(HugePageSupply, KeepsTheNeighborsOfARangeThatEndsWithinAPage) {
+  HugePageSupply supply(8);
+  const MutableByteView page = supply.take_page();
+  std::ranges::fill(page, 1);
+  constexpr size_t length = page_size / 2 + 1;
+  supply.discard_range(page.first(length));
+  EXPECT_FALSE(is_resident(page.data()));
+  EXPECT_EQ(std::ranges::count(page.subspan(length), 1), page_size - length);
+}
+
 TEST(HugePageSupply, NeverTouchesAPageAfterItWasTaken) {
   HugePageSupply supply(8);
   std::vector<MutableByteView> pages;
