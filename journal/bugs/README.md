@@ -429,3 +429,12 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K905](K905-merge-while-a-target-is-down.md): After `force`, a disk whose snapshot had been deleted lost old writes
 - [K908](K908-moved-disk-and-old-stores.md): A moved disk vanished with old copies of the destination's stores
 - [K1020](K1020-tests-on-an-overloaded-machine.md): Four tests fail on an overloaded machine
+- [K909](K909-backup-on-a-full-file-system.md): The manual's incremental backup succeeded on a full file system
+- [K910](K910-repeated-backup-keeps-zeroed-data.md): A repeated incremental backup kept data that had been zeroed
+- [K1153](K1153-trim-takes-effect-twice.md): One trim zeroed a block twice, and erased a later write
+- [K1152](K1152-mask-fetch-waits-for-a-direct-slot.md): Pipelined requests deadlocked a shard's direct operations
+- [K1176](K1176-force-undoes-a-growth.md): After `force` had undone a growth, the next growth exposed its writes
+- [K1100](K1100-large-pages-zero-neighboring-buffers.md): With pages above 4 KiB, a shrinking cache could zero dirty buffers
+- [K966](K966-bitmap-query-deadlocks-a-deletion.md): An abandoned bitmap query deadlocked `snapshot delete` and `disk rename`
+- [K1006](K1006-merge-drops-a-reservation.md): A snapshot's deletion dropped a `NO_HOLE` reservation
+- [K984](K984-deletions-exceed-the-host-memory.md): Concurrent snapshot deletions exceeded the host's memory

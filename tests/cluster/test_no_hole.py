@@ -73,3 +73,18 @@ def test_copy_of_a_sparse_image_reserves_nothing(cluster, tmp_path, command):
     run_command(*command, path, host.get_uri(disk))
     run_qemu_io(host, disk, "read -P 5 0 1M")
     assert fill_stores(cluster) > 32 * MIB
+
+
+# K1006.
+def test_snapshot_deletion_keeps_a_reservation(cluster):
+    disk = cluster.create_disk(RESERVED_SIZE)
+    with open_disk(cluster.hosts[0], disk) as handle:
+        for offset in range(0, RESERVED_SIZE, MIB):
+            handle.pwrite(b"old", offset)
+        cluster.run_cli("snapshot", "create", f"{disk}@old")
+        handle.zero(RESERVED_SIZE, 0, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA)
+        handle.pread(RESERVED_SIZE, 0)  # The cache then takes the reserved blocks for holes.
+        cluster.run_cli("snapshot", "delete", f"{disk}@old")
+        fill_stores(cluster)
+        handle.pwrite(b"n" * RESERVED_SIZE, 0, nbd.CMD_FLAG_FUA)
+        assert_same_bytes(handle.pread(RESERVED_SIZE, 0), b"n" * RESERVED_SIZE)

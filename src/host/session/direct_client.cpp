@@ -9,6 +9,14 @@ namespace {
 
 // A write is compared with at most this many queued requests.
 constexpr size_t max_combining_distance = 64;
+// A query can hold a pin for which the operations in all other slots wait.
+constexpr size_t query_slot_count = 32;
+
+bool is_query(const DirectOperation& operation) {
+  return std::holds_alternative<ListOccupiedExtents>(operation) ||
+         std::holds_alternative<CountMappedBlocks>(operation) ||
+         std::holds_alternative<ReadBlockMask>(operation);
+}
 
 }  // namespace
 
@@ -24,7 +32,8 @@ void DirectClient::submit_operation(ExtentIndex extent, ByteRange range, DirectO
   Pending* pending =
       std::holds_alternative<DirectWrite>(operation) ? find_queued_write(extent, range) : nullptr;
   if (pending == nullptr) {
-    pending = &queued_.emplace_back(Pending{{.extent = extent, .range = range}});
+    pending = &(is_query(operation) ? queued_queries_ : queued_)
+                   .emplace_back(Pending{{.extent = extent, .range = range}});
   } else {
     increment_counter<"volume.combine_direct_write">();
   }
@@ -93,7 +102,7 @@ void DirectClient::handle_reply(const DirectReply& reply) {
   }
   slots_[reply.slot].reset();
   free_slots_.push_back(reply.slot);
-  if (!queued_.empty()) {
+  if (has_queued_requests()) {
     send_timer_->start_unless_pending(0ns);
   }
   for (Completion& done : completions) {
@@ -105,9 +114,7 @@ std::vector<BlockSet> DirectClient::list_unanswered_writes() const {
   std::vector<BlockSet> writes;
   for (const std::optional<Pending>& pending : slots_) {
     if (pending && !std::holds_alternative<DirectRead>(pending->request.operation) &&
-        !std::holds_alternative<ListOccupiedExtents>(pending->request.operation) &&
-        !std::holds_alternative<CountMappedBlocks>(pending->request.operation) &&
-        !std::holds_alternative<ReadBlockMask>(pending->request.operation)) {
+        !is_query(pending->request.operation)) {
       writes.push_back({pending->request.extent, pending->request.range.get_blocks()});
     }
   }
@@ -123,15 +130,21 @@ void DirectClient::resend_requests() {
 }
 
 void DirectClient::start_queued_requests() {
-  while (!queued_.empty() && (!free_slots_.empty() || slots_.size() < request_slot_count)) {
+  start_requests(queued_, query_slot_count);
+  start_requests(queued_queries_, 0);
+}
+
+void DirectClient::start_requests(std::deque<Pending>& queue, size_t reserved_count) {
+  while (!queue.empty() &&
+         free_slots_.size() + request_slot_count - slots_.size() > reserved_count) {
     if (free_slots_.empty()) {
       free_slots_.push_back(static_cast<uint32_t>(slots_.size()));
       slots_.emplace_back();
     }
     const uint32_t slot = free_slots_.back();
     free_slots_.pop_back();
-    DirectRequest& request = slots_[slot].emplace(std::move(queued_.front())).request;
-    queued_.pop_front();
+    DirectRequest& request = slots_[slot].emplace(std::move(queue.front())).request;
+    queue.pop_front();
     request.slot = slot;
     request.sequence = ++sequence_;
     sender_.send_message(request);

@@ -35,7 +35,7 @@ class DirectClient {
   std::vector<BlockSet> list_unanswered_writes() const;
   void resend_requests();
   bool has_pending_requests() const {
-    return !queued_.empty() || free_slots_.size() + 1 < slots_.size();
+    return has_queued_requests() || free_slots_.size() + 1 < slots_.size();
   }
 
  private:
@@ -49,13 +49,17 @@ class DirectClient {
   void submit_read(ExtentIndex extent, ByteRange range, Completion done);
   void start_next_read(const DirectRequest& answered);
   Pending* find_queued_write(ExtentIndex extent, ByteRange range);
+  bool has_queued_requests() const { return !queued_.empty() || !queued_queries_.empty(); }
   void start_queued_requests();
+  // Starts requests of `queue` while more than `reserved_count` slots are unused.
+  void start_requests(std::deque<Pending>& queue, size_t reserved_count);
 
   PrimarySender& sender_;
   uint64_t sequence_ = 0;
   std::vector<std::optional<Pending>> slots_{cached_write_slot + 1};
   std::vector<uint32_t> free_slots_;
-  std::deque<Pending> queued_;  // Until the batching point, and while every slot is in use.
+  std::deque<Pending> queued_;          // Until the batching point, and while every slot is in use.
+  std::deque<Pending> queued_queries_;  // The same for the requests that wait for no lock.
   // For each read that is queued or sent, those that wait for the next request.
   std::map<ReadKey, decltype(Pending::completions)> next_reads_;
   std::unique_ptr<Timer> send_timer_;

@@ -1,5 +1,6 @@
 // The data path of snapshots and clones.
 #include "base/counters.h"
+#include "host/disk/metadata_store.h"
 #include "unit/disk/snapshot_cluster.h"
 
 namespace fencevol {
@@ -63,6 +64,18 @@ class LayerIoTest : public testing::Test, public WithSnapshots<RepairFixture> {
     return run_operation<Result<Names>>(
                [&](auto done) { get_manager(1).list_dirty_bitmaps(name, done); })
         .value();
+  }
+
+  void roll_back_metadata(const MemoryLog::Snapshot& snapshot) {
+    for (size_t host = 0; host < hosts.size(); ++host) {
+      fence_host(host);
+    }
+    logs[0]->restore_snapshot(snapshot);
+    ++view.volume_epoch;
+    restart_primary(metadata_shard, false);
+    for (size_t host = 0; host < hosts.size(); ++host) {
+      start_host(host);
+    }
   }
 
   uint64_t count_data_reads() const {
@@ -355,7 +368,7 @@ TEST_F(LayerIoTest, ADirtyBitmapCoversWritesAndTrimsThroughMerges) {
 
   const Ranges since_middle{{3 * block_size, block_size}, {3 * extent_size, block_size}};
   const Ranges since_old{
-      {block_size, block_size}, since_middle[0], {extent_size, written_size}, since_middle[1]};
+      {block_size, block_size}, since_middle[0], {extent_size, extent_size}, since_middle[1]};
   DiskHandle& first = open_disk(2, "disk@new");
   EXPECT_EQ(list_changed_ranges(first, "middle"), since_middle);
   EXPECT_EQ(get_error_code(delete_snapshots(0, {"disk@middle"})), ErrorCode::busy);
@@ -365,6 +378,132 @@ TEST_F(LayerIoTest, ADirtyBitmapCoversWritesAndTrimsThroughMerges) {
   ASSERT_TRUE(delete_snapshots(0, {"disk@middle"}));
   EXPECT_EQ(list_changed_ranges(second, "old"), since_old);
   EXPECT_EQ(get_error_code(list_changed_ranges(second, "middle")), ErrorCode::not_found);
+}
+
+// K910.
+TEST_F(LayerIoTest, ADirtyBitmapKeepsAnExtentThatWasWrittenAndThenTrimmed) {
+  DiskHandle& disk = open_disk(1, "disk");
+  ASSERT_TRUE(write_bytes(disk, 2 * extent_size, Bytes(2 * extent_size, 2)));
+  ASSERT_TRUE(create_snapshots(1, {"disk@middle"}));
+  ASSERT_TRUE(zero_range(disk, 2 * extent_size, extent_size, true));
+  ASSERT_TRUE(delete_snapshots(1, {"disk@middle"}));
+  ASSERT_TRUE(zero_range(disk, 3 * extent_size, extent_size, true));
+  ASSERT_TRUE(create_snapshots(1, {"disk@new"}));
+  EXPECT_EQ(list_changed_ranges(open_disk(2, "disk@new"), "old"),
+            (Ranges{{2 * extent_size, 2 * extent_size}}));
+}
+
+// K1153.
+TEST_F(LayerIoTest, ATrimErasesNoWriteThatFollowsAReadOfItsZeros) {
+  DiskHandle& clone = open_disk(1, "clone");
+  ASSERT_TRUE(write_bytes(clone, 9 * block_size, Bytes(block_size, 2)));
+  flush_disk(clone);
+  ASSERT_EQ(read_bytes(clone, 0, block_size), Bytes(block_size, 1));
+  logs[0]->hold_commits(true);
+  int done_count = 0;
+  const auto count_success = [&](const Status& status) { done_count += status ? 1 : 100; };
+  clone.zero(0, extent_size, true, count_success);
+  simulator.run_for(10ms);
+  Bytes data(block_size, 1);
+  const Bytes new_data(block_size, 3);
+  clone.read(0, data, [&](const Status&) { clone.write(0, new_data, count_success); });
+  simulator.run_for(10ms);
+  logs[0]->hold_commits(false);
+  ASSERT_TRUE(simulator.run_until([&] { return done_count == 2; }));
+  ASSERT_EQ(data, Bytes(block_size, 0));
+  EXPECT_EQ(read_bytes(clone, 0, block_size), new_data);
+}
+
+TEST_F(LayerIoTest, ATrimDoesNotZeroItsFreedExtentsAgainForASilentHost) {
+  DiskHandle& disk = create_and_open_disk(0, "large", 2 * map_block_span);
+  write_values(0, "large", {0, map_block_span}, 1);
+  ASSERT_EQ(read_bytes(open_disk(1, "large"), map_block_span + extent_size, 1), Bytes(1, 0));
+  write_values(0, "large", {extent_size}, 1);  // Host 1 keeps only the second map block.
+  simulator.run_for(100ms);
+  crash_host(1);
+  std::optional<Status> status;
+  disk.zero(0, 2 * map_block_span, true, [&](Status result) { status = result; });
+  simulator.run_for(100ms);
+  ASSERT_EQ(read_bytes(disk, 0, block_size), Bytes(block_size, 0));
+  ASSERT_TRUE(write_bytes(disk, 0, Bytes(block_size, 2)));
+  ASSERT_FALSE(status);
+  ASSERT_TRUE(simulator.run_until([&] { return status.has_value(); }) && *status);
+  EXPECT_EQ(read_bytes(disk, 0, block_size), Bytes(block_size, 2));
+  EXPECT_EQ(read_bytes(disk, map_block_span, block_size), Bytes(block_size, 0));
+}
+
+// K1152.
+TEST_F(LayerIoTest, AMaskIsFetchedWhileDirectWritesToItsExtentTakeEverySlot) {
+  const ExtentAddress extent{ShardId{1}, 1000};
+  Volume& volume = *hosts[2]->volume;
+  Bytes data(1);  // Its read obtains the extent's lock.
+  ASSERT_TRUE(run_operation<Status>([&](auto done) { volume.read(extent, 0, data, done); }));
+  size_t done_count = 0;
+  for (size_t index = 0; index < request_slot_count; ++index) {
+    volume.execute_direct(extent, {block_size, block_size}, DirectReserve{},
+                          [&](const Result<Bytes>& result) { done_count += result ? 1 : 0; });
+  }
+  volume.get_mapped_blocks(extent, BlockMask::make_full(), false, [&](BlockMask) { ++done_count; });
+  EXPECT_TRUE(simulator.run_until([&] { return done_count == request_slot_count + 1; }, 10s));
+}
+
+// K1176.
+TEST_F(LayerIoTest, AGrowthExposesNoWriteOfAGrowthThatARollbackHasUndone) {
+  constexpr uint64_t size = block_size + 512;
+  for (const uint64_t first_offset : {size, 2 * uint64_t{block_size}}) {
+    const std::string name = fmt::format("odd-{}", first_offset);
+    DiskHandle& base = create_and_open_disk(0, name, size);
+    ASSERT_TRUE(write_bytes(base, 0, Bytes(size, 1)));
+    destroy_handle(0, base);
+    ASSERT_TRUE(create_snapshots(0, {name + "@old"}));
+    write_values(0, name, {0}, 1);
+    restart_hosts();
+    const MemoryLog::Snapshot metadata = logs[0]->take_snapshot();
+    ASSERT_TRUE(resize_disk(0, name, extent_size));
+    DiskHandle& grown = open_disk(0, name);
+    ASSERT_TRUE(write_bytes(grown, first_offset, Bytes(2 * block_size, 2)));
+    destroy_handle(0, grown);
+    roll_back_metadata(metadata);
+    ASSERT_TRUE(resize_disk(0, name, extent_size));
+    Bytes expected(size, 1);
+    expected.resize(4 * block_size);
+    EXPECT_TRUE(read_bytes(open_disk(1, name), 0, expected.size()) == expected) << name;
+  }
+}
+
+// K966.
+TEST_F(LayerIoTest, TheBitmapQueryOfAClosedClientDoesNotWaitForTheOlderSnapshot) {
+  ASSERT_TRUE(create_snapshots(0, {"disk@new"}));
+  const uint64_t older_id = get_disk_id("disk@old");
+  DiskHandle& handle = open_disk(1, "disk@new");
+  AdvisoryLockGuard command_lock;
+  ASSERT_TRUE(simulator.run_task(command_lock.acquire(
+      *hosts[2]->volume, {AdvisoryNamespace::open_disk, older_id}, LockMode::exclusive, true)));
+  handle.get_changed_ranges("old", 0, disk_size, [](const auto& runs) { EXPECT_FALSE(runs); });
+  simulator.run_for(100ms);
+  bool is_closed = false;
+  handle.close([&] { is_closed = true; });
+  EXPECT_TRUE(simulator.run_until([&] { return is_closed; }, 10s));
+}
+
+// K984.
+TEST_F(LayerIoTest, ConcurrentMergesShareABoundedNumberOfBuffers) {
+  Names snapshots;
+  for (int index = 0; index < 40; ++index) {
+    const std::string name = fmt::format("merged-{}", index);
+    DiskHandle& disk = create_and_open_disk(1, name, extent_size);
+    ASSERT_TRUE(write_bytes(disk, 0, Bytes(block_size, 1)));
+    ASSERT_TRUE(create_snapshots(1, {snapshots.emplace_back(name + "@old")}));
+    ASSERT_TRUE(write_bytes(disk, 0, Bytes(8 * block_size, 2)));
+    destroy_handle(1, disk);
+  }
+  const uint64_t read_count = count_data_reads();
+  for (size_t shard = 1; shard < logs.size(); ++shard) {
+    logs[shard]->are_reads_stalled = true;
+  }
+  get_manager(2).delete_snapshots({snapshots}, [](const Status&) {}, {});
+  simulator.run_for(1s);
+  EXPECT_EQ(count_data_reads(), read_count + 16);
 }
 
 TEST_F(LayerIoTest, OnlyAncestorsOfTheSameVolumeEpochHaveBitmaps) {

@@ -204,9 +204,11 @@ Task<Status> DiskIo::zero_range(DiskWriteState& disk, uint64_t offset, uint64_t 
     return zero_parts(disk, offset, end, !deallocate, cancellation);
   }
   std::vector<Task<Status>> tasks;
-  tasks.push_back(map_.trim_extents(
-      disk, first_extent, end_extent, cancellation,
-      zero_parts(disk, first_extent * extent_size, end_extent * extent_size, false, cancellation)));
+  const auto zero_mapped_extents = [this, &disk, &cancellation](uint64_t first, uint64_t next) {
+    return zero_parts(disk, first * extent_size, next * extent_size, false, cancellation);
+  };
+  tasks.push_back(
+      map_.trim_extents(disk, first_extent, end_extent, cancellation, {zero_mapped_extents}));
   tasks.push_back(zero_parts(disk, offset, first_extent * extent_size, false, cancellation));
   tasks.push_back(zero_parts(disk, end_extent * extent_size, end, false, cancellation));
   return run_concurrently(std::move(tasks));

@@ -29,18 +29,24 @@ void write_mapping(Transaction& transaction, BlockPin& pin, uint64_t disk_extent
                           get_map_entry_offset(disk_extent));
 }
 
-// P8: a freed extent goes on hiding the parent's blocks.
-MapEntry get_freed_entry(const DiskWriteState& disk, MapEntry entry) {
-  const bool hides_parent = is_entry_opaque(entry) || (is_entry_lost(entry) && disk.has_parent);
-  return hides_parent && !disk.is_truncating ? opaque_entry_flag : 0;
+bool is_inheriting(const TrimOptions& options, uint64_t disk_extent) {
+  return std::ranges::binary_search(options.inheriting_extents, disk_extent);
 }
 
-uint64_t skip_holes(const DiskWriteState& disk, const BlockPin& pin, uint64_t begin, uint64_t end) {
-  for (; begin < end; ++begin) {
-    const MapEntry entry = get_map_entry(pin.get_bytes(), begin);
-    if (entry != get_freed_entry(disk, entry)) {
-      break;
-    }
+// P8: a freed extent hides the parent's blocks. Its flag also keeps it in the dirty bitmaps.
+MapEntry get_freed_entry(const DiskWriteState& disk, const BlockPin& pin, uint64_t disk_extent,
+                         const TrimOptions& options) {
+  const MapEntry entry = get_map_entry(pin.get_bytes(), disk_extent);
+  const bool is_opaque = is_entry_opaque(entry) || (entry != 0 && disk.has_parent) ||
+                         is_inheriting(options, disk_extent);
+  return is_opaque && !disk.is_truncating ? opaque_entry_flag : 0;
+}
+
+uint64_t skip_holes(const DiskWriteState& disk, const BlockPin& pin, uint64_t begin, uint64_t end,
+                    const TrimOptions& options) {
+  while (begin < end &&
+         get_map_entry(pin.get_bytes(), begin) == get_freed_entry(disk, pin, begin, options)) {
+    ++begin;
   }
   return begin;
 }
@@ -148,36 +154,25 @@ Task<Status> ExtentMap::try_map_extent(DiskWriteState& disk, uint64_t disk_exten
 }
 
 Task<Status> ExtentMap::free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end) {
-  return free_range(disk, begin, end, /*is_optional=*/false, no_cancellation);
+  return trim_extents(disk, begin, end, no_cancellation, {});
 }
 
 Task<Status> ExtentMap::trim_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
-                                     const Cancellation& cancellation, Task<Status> fallback) {
-  const Status status = co_await free_range(disk, begin, end, !disk.is_truncating, cancellation);
-  if (status || status.error().code != ErrorCode::busy || disk.is_truncating) {
-    co_return status;
-  }
-  increment_counter<"disk.trimmed_extents_left_mapped">();
-  co_return co_await fallback;
-}
-
-Task<Status> ExtentMap::free_range(DiskWriteState& disk, uint64_t begin, uint64_t end,
-                                   bool is_optional, const Cancellation& cancellation) {
+                                     const Cancellation& cancellation, TrimOptions options) {
   const uint64_t first_block = begin / entries_per_map_block;
   const uint64_t block_count = divide_round_up(end, entries_per_map_block) - first_block;
-  return for_each_index(
-      block_count, free_concurrency, [=, this, &disk, &cancellation](uint64_t index) {
-        const uint64_t block_begin = (first_block + index) * entries_per_map_block;
-        return run_unless_cancelled(
-            free_block_range(disk, std::max(begin, block_begin),
-                             std::min(end, block_begin + entries_per_map_block), is_optional,
-                             disk.get_wait_cancellation(cancellation)),
-            cancellation);
-      });
+  co_return co_await for_each_index(block_count, free_concurrency, [&](uint64_t index) {
+    const uint64_t block_begin = (first_block + index) * entries_per_map_block;
+    return run_unless_cancelled(free_block_range(disk, std::max(begin, block_begin),
+                                                 std::min(end, block_begin + entries_per_map_block),
+                                                 options, disk.get_wait_cancellation(cancellation)),
+                                cancellation);
+  });
 }
 
 Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end,
-                                         bool is_optional, const Cancellation& cancellation) {
+                                         const TrimOptions& options,
+                                         const Cancellation& cancellation) {
   // A range of holes leaves the other hosts' shared locks in place.
   Result<BlockPin> pin = co_await store_.pin_block(
       get_map_block(disk.disk_id, begin), LockMode::shared, {.cancellation = &cancellation});
@@ -194,11 +189,15 @@ Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, u
     // The extents whose entries are lost stay leaked until a repair.
     store_.get_journal().replace_block(*pin, get_block_payload(pin->get_bytes()));
   }
-  begin = skip_holes(disk, *pin, begin, end);
+  begin = skip_holes(disk, *pin, begin, end, options);
   pin->unpin();
   while (begin < end) {
     const Result<uint64_t> next =
-        co_await free_next_extents(disk, begin, end, is_optional, cancellation);
+        co_await free_next_extents(disk, begin, end, options, cancellation);
+    if (!next && next.error().code == ErrorCode::busy && options.zero_mapped_extents) {
+      increment_counter<"disk.trimmed_extents_left_mapped">();
+      co_return co_await options.zero_mapped_extents(begin, end);
+    }
     if (!next) {
       co_return forward_error(next);
     }
@@ -208,8 +207,10 @@ Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, u
 }
 
 Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64_t begin,
-                                                    uint64_t end, bool is_optional,
+                                                    uint64_t end, const TrimOptions& options,
                                                     const Cancellation& cancellation) {
+  const bool is_optional =
+      options.zero_mapped_extents && !disk.is_truncating && options.inheriting_extents.empty();
   Transaction transaction =
       co_await store_.get_journal().start_transaction(get_free_transaction_size(end - begin));
   Result<BlockPin> pin =
@@ -218,7 +219,8 @@ Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64
   if (!pin) {
     co_return forward_error(pin);
   }
-  co_return co_await free_pinned_extents(disk, transaction, *pin, begin, end, cancellation);
+  co_return co_await free_pinned_extents(disk, transaction, *pin, begin, end, options,
+                                         cancellation);
 }
 
 // An error leaves the extent mapped, which the discard allows.
@@ -246,9 +248,32 @@ Task<> ExtentMap::free_discarded_extent(DiskWriteState& disk, uint64_t disk_exte
       [&](auto done) { volume_.read(address, 0, data, std::move(done)); });
   if (status && std::ranges::count(data, 0) == std::ssize(data)) {
     increment_counter<"disk.discarded_extent_freed">();
+    const TrimOptions options;
     static_cast<void>(co_await free_pinned_extents(disk, transaction, *pin, disk_extent,
-                                                   disk_extent + 1, no_cancellation));
+                                                   disk_extent + 1, options, no_cancellation));
   }
+}
+
+// P8: an extent is zeroed before its entry is freed, so a crash would expose the older blocks of
+// the ancestors. No journal space may be awaited under the pin, so the flags take no transaction.
+Task<> ExtentMap::hide_ancestors(uint64_t layer_id, BlockPin& pin, uint64_t begin, uint64_t end,
+                                 const TrimOptions& options) {
+  MapEntries entries;
+  std::memcpy(entries.data(), get_block_payload(pin.get_bytes()).data(), sizeof(entries));
+  bool has_changed = false;
+  for (uint64_t extent = begin; extent < end; ++extent) {
+    MapEntry& entry = entries[extent % entries_per_map_block];
+    if (entry != 0 && entry == get_mapping(entry) && is_inheriting(options, extent)) {
+      entry |= opaque_entry_flag;
+      has_changed = true;
+    }
+  }
+  if (has_changed) {
+    increment_counter<"layers.opaque_entries_set">();
+    store_.replace_value(pin, entries);
+  }
+  // This includes the flags that a merge or another trim has just set.
+  co_await commit_mappings(layer_id, {begin * extent_size, 1});
 }
 
 // P8: the exclusive map pin excludes every request to these extents, on all hosts, and zeroing
@@ -256,12 +281,13 @@ Task<> ExtentMap::free_discarded_extent(DiskWriteState& disk, uint64_t disk_exte
 Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
                                                       Transaction& transaction, BlockPin& pin,
                                                       uint64_t begin, uint64_t end,
+                                                      const TrimOptions& options,
                                                       const Cancellation& cancellation) {
   std::vector<VolumeExtent> extents;
   std::map<GroupIndex, Pinned<GroupBitmap>> bitmaps;
-  uint64_t next = skip_holes(disk, pin, begin, end);
+  uint64_t next = skip_holes(disk, pin, begin, end, options);
   for (size_t count = 0; next < end && count < extents_per_free_transaction;
-       ++count, next = skip_holes(disk, pin, next + 1, end)) {
+       ++count, next = skip_holes(disk, pin, next + 1, end, options)) {
     const Result<MapEntry> entry = read_map_entry(pin, next);
     if (!entry) {
       co_return forward_error(entry);
@@ -270,6 +296,14 @@ Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
       extents.push_back(get_mapping(*entry) - 1);
       bitmaps.try_emplace(geometry_.get_group(extents.back()));
     }
+  }
+  if (!options.inheriting_extents.empty()) {
+    if (const Status status = co_await store_.ensure_block_space(pin); !status) {
+      co_return forward_error(status);
+    }
+  }
+  if (disk.has_parent && !extents.empty()) {
+    co_await hide_ancestors(disk.disk_id, pin, begin, next, options);
   }
   co_await store_.zero_extents(extents, cancellation);
   if (const Status status = cancellation.check_caller(); !status) {
@@ -292,7 +326,7 @@ Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
   }
   Bytes holes((next - begin) * sizeof(MapEntry));
   for (uint64_t extent = begin; extent < next; ++extent) {
-    const MapEntry entry = get_freed_entry(disk, get_map_entry(pin.get_bytes(), extent));
+    const MapEntry entry = get_freed_entry(disk, pin, extent, options);
     std::memcpy(&holes[(extent - begin) * sizeof(MapEntry)], &entry, sizeof(entry));
   }
   transaction.write_bytes(pin, get_map_entry_offset(begin), holes);

@@ -1,6 +1,8 @@
 // Translates the extents of a disk to extents of the volume, and maps and frees them.
 #pragma once
 
+#include <functional>
+
 #include "host/disk/allocation/discarded_ranges.h"
 #include "host/disk/allocation/extent_allocator.h"
 #include "host/disk/disk_manager.h"
@@ -37,6 +39,14 @@ struct PinnedExtent {
   BlockPin pin;
   std::optional<ExtentAddress> address;  // Empty for a hole.
   bool has_lost_blocks = false;          // See host/disk/repair/lost_data.h.
+};
+
+struct TrimOptions {
+  // I24: unless an extent inherits, the trim waits for no silent host that only reads the map. It
+  // then passes the extents that it has not freed to this, which zeroes them and leaves them
+  // mapped.
+  std::function<Task<Status>(uint64_t begin, uint64_t end)> zero_mapped_extents;
+  std::vector<uint64_t> inheriting_extents;  // Ascending. An ancestor has them, and is not hidden.
 };
 
 // As get_map_entry(), but fails for an invalid entry.
@@ -99,10 +109,9 @@ class ExtentMap {
                                                const Cancellation& cancellation = no_cancellation);
   // Zeroes and frees the mapped extents in [begin, end). Only a truncation clears opaque flags.
   Task<Status> free_extents(DiskWriteState& disk, uint64_t begin, uint64_t end);
-  // The same for a client. I24: it waits for no silent host that only reads the map, but then runs
-  // `fallback`, which zeroes the range and leaves its extents mapped.
+  // The same for a client. P6: each extent changes once, under one pin.
   Task<Status> trim_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
-                            const Cancellation& cancellation, Task<Status> fallback);
+                            const Cancellation& cancellation, TrimOptions options);
   // Frees the extent if `disk.discarded_ranges` still covers it, and it reads as zeros.
   Task<> free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent);
 
@@ -115,18 +124,22 @@ class ExtentMap {
   // May leave the hole unmapped, if the extent that it waited for is gone.
   Task<Status> try_map_extent(DiskWriteState& disk, uint64_t disk_extent,
                               const Cancellation& cancellation);
-  Task<Status> free_range(DiskWriteState& disk, uint64_t begin, uint64_t end, bool is_optional,
-                          const Cancellation& cancellation);
   // These two take a range within one map block.
   Task<Status> free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end,
-                                bool is_optional, const Cancellation& cancellation);
+                                const TrimOptions& options, const Cancellation& cancellation);
   // Frees as many extents as fit into one transaction. Returns where to continue.
   Task<Result<uint64_t>> free_next_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
-                                           bool is_optional, const Cancellation& cancellation);
+                                           const TrimOptions& options,
+                                           const Cancellation& cancellation);
   // The same, with a transaction of get_free_transaction_size() and the map block's exclusive pin.
   Task<Result<uint64_t>> free_pinned_extents(DiskWriteState& disk, Transaction& transaction,
                                              BlockPin& pin, uint64_t begin, uint64_t end,
+                                             const TrimOptions& options,
                                              const Cancellation& cancellation);
+  // Completes when the entries of the pinned block durably hide the ancestors of each extent in
+  // [begin, end) that is both mapped and inheriting.
+  Task<> hide_ancestors(uint64_t layer_id, BlockPin& pin, uint64_t begin, uint64_t end,
+                        const TrimOptions& options);
 
   MetadataStore& store_;
   Volume& volume_;

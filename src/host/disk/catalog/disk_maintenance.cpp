@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "host/disk/catalog/disk_name.h"
+#include "host/disk/layers/layer_lookup.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -211,15 +212,31 @@ Task<Result<CatalogEntry>> DiskMaintenance::read_head(CatalogEntry entry) {
   co_return co_await catalog_.read_layer_entry(entry.get_head_id());
 }
 
-// I23: an override can keep a shrink and undo its zeroing of the last extent. A disk with a parent
-// has not shrunk since it got that parent.
+// I23: an override can keep a shrink and undo its zeroing of the last extent, or undo a growth and
+// keep its writes. The ancestors have passed through here at their snapshots.
 Task<Status> DiskMaintenance::discard_tail(CatalogEntry entry) {
   const Result<CatalogEntry> head = co_await read_head(entry);
-  if (!head || head->get_parent_id() != 0) {
-    co_return head ? Status{} : forward_error(head);
+  if (!head) {
+    co_return forward_error(head);
   }
-  co_return co_await discard_layer_range(io_, head->id, entry.size,
-                                         round_up(entry.size, extent_size));
+  uint64_t begin = entry.size;
+  const uint64_t end = round_up(entry.size, extent_size);
+  if (head->get_parent_id() != 0 && begin != end) {
+    const std::array head_id{head->id};
+    LayerLookup lookup(store_);
+    co_await lookup.find_blocks(head_id, begin / extent_size,
+                                BlockMask::make_covering(begin % extent_size, end - begin),
+                                LayerLookup::Precision::exact);
+    const BlockMask blocks = lookup.get_occupied_blocks() - lookup.get_unknown_blocks();
+    if (blocks.is_empty()) {
+      co_return is_unavailable(lookup.get_status()) ? lookup.get_status() : Status{};
+    }
+    // Zeros in a partial last block that the head lacks would hide the inherited one.
+    if (!blocks.test(begin % extent_size / block_size)) {
+      begin = round_up(begin, block_size);
+    }
+  }
+  co_return co_await discard_layer_range(io_, head->id, begin, end);
 }
 
 Task<Status> DiskMaintenance::grow_disk(CatalogEntry entry, uint64_t size) {

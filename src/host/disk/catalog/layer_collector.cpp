@@ -187,7 +187,7 @@ Task<Status> LayerCollector::merge_layer(LayerGraph& graph, CatalogEntry parent,
     const bool is_child_writable =
         graph.find_entry(parent.get_owner_id())->get_head_id() == child.id;
     const MergeResult result =
-        co_await merge_into_child(context_, parent, child.id, is_child_writable);
+        co_await merge_into_child(context_, copy_limiters_, parent, child.id, is_child_writable);
     status = result.status;
     if (result.is_deferred) {
       increment_counter<"snapshot.merge_deferred">();

@@ -40,6 +40,7 @@ class LayerCollector {
 
   const LayerContext context_;
   ForeignData& foreign_data_;
+  CopyLimiters copy_limiters_;
   std::set<uint64_t> deferred_owner_ids_;  // After this epoch, RecoveryCleanup finds them.
 };
 

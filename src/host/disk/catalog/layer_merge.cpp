@@ -6,6 +6,7 @@
 #include "host/disk/catalog/layer_merge.h"
 
 #include "base/counters.h"
+#include "host/disk/layers/layer_lookup.h"
 #include "host/disk/redundancy.h"
 #include "runtime/loop/concurrency.h"
 
@@ -42,9 +43,10 @@ struct MapPins {
 
 class LayerMerge {
  public:
-  LayerMerge(const LayerContext& context, CatalogEntry parent, uint64_t child_id,
-             bool is_child_writable)
+  LayerMerge(const LayerContext& context, CopyLimiters& limiters, CatalogEntry parent,
+             uint64_t child_id, bool is_child_writable)
       : context_(context),
+        limiters_(limiters),
         store_(context.store),
         volume_(store_.get_volume()),
         geometry_(store_.get_geometry()),
@@ -250,6 +252,9 @@ class LayerMerge {
     BlockMask blocks = co_await get_mapped_blocks(merge.child);
     if (is_upward_) {
       blocks = co_await get_mapped_blocks(merge.parent) - blocks;
+    } else if (is_child_writable_) {
+      // I18: a reserved block keeps its space, as a block of zeros.
+      blocks |= co_await read_stored_blocks(volume_, get_address(merge.child));
     }
     std::vector<ByteRange> runs;
     blocks.for_each_block([&](uint32_t block) {
@@ -261,7 +266,10 @@ class LayerMerge {
     const ExtentAddress source = get_address(is_upward_ ? merge.parent : merge.child);
     const ExtentAddress destination = get_address(is_upward_ ? merge.child : merge.parent);
     co_return co_await for_each_index(runs.size(), run_concurrency, [&](uint64_t index) {
-      return copy_run(source, destination, runs[index]);
+      const ByteRange run = runs[index];
+      return (run.length > CopyLimiters::max_small_run_size ? limiters_.large_runs
+                                                            : limiters_.small_runs)
+          .run_task(copy_run(source, destination, run));
     });
   }
 
@@ -357,6 +365,7 @@ class LayerMerge {
   }
 
   const LayerContext& context_;
+  CopyLimiters& limiters_;
   MetadataStore& store_;
   Volume& volume_;
   const VolumeGeometry geometry_;  // For addresses only; growth does not change them.
@@ -370,11 +379,11 @@ class LayerMerge {
 
 }  // namespace
 
-Task<MergeResult> merge_into_child(const LayerContext& context, CatalogEntry parent,
-                                   uint64_t child_id, bool is_child_writable) {
+Task<MergeResult> merge_into_child(const LayerContext& context, CopyLimiters& limiters,
+                                   CatalogEntry parent, uint64_t child_id, bool is_child_writable) {
   const NodeContext& node = context.store.get_context();
   for (int pass = 1;; ++pass) {
-    LayerMerge merge(context, parent, child_id, is_child_writable);
+    LayerMerge merge(context, limiters, parent, child_id, is_child_writable);
     const Status status = co_await merge.merge_layer();
     const bool has_timed_out = !status && status.error().code == ErrorCode::timeout;
     // Without the pins, the disk's requests do not wait for the monitors too.

@@ -11,6 +11,7 @@ constexpr uint64_t batch_extent_count = 64;
 // These bound the time and the memory of one query.
 constexpr uint64_t max_query_size = gibibyte;
 constexpr size_t max_run_count = 4096;
+constexpr Duration open_poll_interval = 10ms;
 
 // Returns the index of the head of `older` in `chain`, which belongs to `newer`.
 std::optional<size_t> find_older_head(const CatalogEntry& newer, const LayerChain& chain,
@@ -68,6 +69,17 @@ Task<Result<size_t>> DirtyBitmaps::open_older_snapshot(std::string older_name) {
     co_return forward_error(older);
   }
   const DiskInfo info{older->id, disk_name + '@' + older_name, older->size, /*is_snapshot=*/true};
+  // The command that excludes the snapshot's clients may wait for this client's close, so the
+  // request for the lock does not queue. While `guard` is held, the one below is granted at once.
+  AdvisoryLockGuard guard;
+  const uint64_t host = to_integer(store_.get_volume().get_identity().host);
+  const AdvisoryLock open_lock{get_open_resource(info.id), host, host + 1, LockMode::shared};
+  while (!co_await guard.acquire(store_.get_volume(), open_lock, /*wait=*/false)) {
+    if (reference_.is_client_closed()) {
+      co_return make_error(ErrorCode::connection_closed, "the client has closed '{}'", info_.name);
+    }
+    co_await sleep_for(store_.get_context().loop, open_poll_interval);
+  }
   auto reference = std::make_unique<OpenDiskTable::Reference>(reference_.get_table(), info);
   reference->set_closed_predicate([this] { return reference_.is_client_closed(); });
   co_await reference->wait_for_open_lock();
@@ -99,13 +111,9 @@ Task<Status> DirtyBitmaps::find_changed_blocks(size_t layer_index, uint64_t disk
   LayerLookup newer(store_);
   co_await newer.find_blocks(layer_ids.first(layer_index), disk_extent, BlockMask::make_full(),
                              LayerLookup::Precision::exact);
-  blocks = newer.get_occupied_blocks();
-  if (newer.has_terminal_entry()) {
-    LayerLookup older(store_);
-    co_await older.find_blocks(layer_ids.subspan(layer_index), disk_extent, ~blocks,
-                               LayerLookup::Precision::exact);
-    blocks |= older.get_occupied_blocks();
-  }
+  // A trim of the extent may have hidden any block of a snapshot that has been deleted since.
+  const bool is_trimmed = newer.has_terminal_entry() && layer_index < layer_ids.size();
+  blocks = is_trimmed ? BlockMask::make_full() : newer.get_occupied_blocks();
   co_return {};
 }
 

@@ -1,9 +1,19 @@
 #include "host/disk/layers/layer_lookup.h"
 
+#include "base/check.h"
 #include "host/disk/allocation/extent_map.h"
 #include "host/disk/repair/lost_data.h"
 
 namespace fencevol {
+
+Task<BlockMask> read_stored_blocks(Volume& volume, ExtentAddress extent) {
+  const Result<Bytes> reply = co_await await_callback<Result<Bytes>>([&](auto done) {
+    volume.execute_direct(extent, {0, extent_size}, ReadBlockMask{}, std::move(done));
+  });
+  const std::optional<BlockMask> stored = reply ? decode<BlockMask>(*reply) : std::nullopt;
+  FENCEVOL_CHECK(stored.has_value(), "the mask of extent {} is malformed", extent.extent);
+  co_return *stored;
+}
 
 Task<> LayerLookup::find_blocks(LayerIds layer_ids, uint64_t disk_extent, BlockMask blocks,
                                 Precision precision) {

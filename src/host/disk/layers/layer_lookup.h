@@ -22,6 +22,10 @@ inline std::optional<ExtentAddress> get_entry_address(const VolumeGeometry& geom
                                  : std::optional(geometry.get_address(get_mapping(entry) - 1));
 }
 
+// Returns the committed blocks of `extent` that have space. Unlike the cache, the primary counts
+// every reserved block.
+Task<BlockMask> read_stored_blocks(Volume& volume, ExtentAddress extent);
+
 class LayerLookup {
  public:
   // `skip_last_mask` assigns the remaining blocks to the last layer that the lookup can reach,

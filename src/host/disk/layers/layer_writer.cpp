@@ -166,26 +166,26 @@ Task<Status> LayerWriter::zero(const DiskInfo& info, uint64_t offset, uint64_t l
 
 Task<Status> LayerWriter::zero_blocks(uint64_t begin, uint64_t end, bool deallocate,
                                       const Cancellation& cancellation) {
-  const auto zero_parts = [&](uint64_t parts_begin, uint64_t parts_end) {
-    return for_each_part(parts_begin, parts_end, transfer_concurrency,
-                         [=, this, &cancellation](uint64_t offset, uint32_t length) {
-                           return run_unless_cancelled(zero_part(offset, length, deallocate),
-                                                       cancellation);
-                         });
-  };
   const uint64_t first_extent = divide_round_up(begin, extent_size);
   const uint64_t end_extent = end / extent_size;
   if (first_extent >= end_extent) {
-    return zero_parts(begin, end);
+    return zero_parts(begin, end, deallocate, cancellation);
   }
   std::vector<Task<Status>> tasks;
-  Task<Status> zero_task = zero_parts(first_extent * extent_size, end_extent * extent_size);
-  tasks.push_back(deallocate
-                      ? free_extents(first_extent, end_extent, cancellation, std::move(zero_task))
-                      : std::move(zero_task));
-  tasks.push_back(zero_parts(begin, first_extent * extent_size));
-  tasks.push_back(zero_parts(end_extent * extent_size, end));
+  tasks.push_back(deallocate ? free_extents(first_extent, end_extent, cancellation)
+                             : zero_parts(first_extent * extent_size, end_extent * extent_size,
+                                          deallocate, cancellation));
+  tasks.push_back(zero_parts(begin, first_extent * extent_size, deallocate, cancellation));
+  tasks.push_back(zero_parts(end_extent * extent_size, end, deallocate, cancellation));
   return head_.large_zero_limiter.run_task(run_concurrently(std::move(tasks)));
+}
+
+Task<Status> LayerWriter::zero_parts(uint64_t begin, uint64_t end, bool deallocate,
+                                     const Cancellation& cancellation) {
+  return for_each_part(
+      begin, end, transfer_concurrency, [=, this, &cancellation](uint64_t offset, uint32_t length) {
+        return run_unless_cancelled(zero_part(offset, length, deallocate), cancellation);
+      });
 }
 
 // A merge can copy the head's blocks into its parent, so the pins last until the head is changed.
@@ -237,24 +237,32 @@ Task<Status> LayerWriter::zero_pinned_part(ExtentAddress extent, ByteRange range
   return run_concurrently(std::move(tasks));
 }
 
-// P8: ExtentMap zeroes an extent before it changes the entry, which would expose the ancestors'
-// older blocks, at least after a crash.
 Task<Status> LayerWriter::free_extents(uint64_t begin, uint64_t end,
-                                       const Cancellation& cancellation, Task<Status> fallback) {
+                                       const Cancellation& cancellation) {
   const uint64_t first_block = begin / entries_per_map_block;
   const uint64_t block_count = divide_round_up(end, entries_per_map_block) - first_block;
-  const auto hide_block = [&](uint64_t index) {
-    const uint64_t block_begin = (first_block + index) * entries_per_map_block;
-    return run_unless_cancelled(hide_ancestors(std::max(begin, block_begin),
-                                               std::min(end, block_begin + entries_per_map_block)),
-                                cancellation);
-  };
-  if (Status status = co_await for_each_index(block_count, map_block_concurrency, hide_block);
-      !status) {
-    co_return status;
+  return for_each_index(
+      block_count, map_block_concurrency, [=, this, &cancellation](uint64_t index) {
+        const uint64_t block_begin = (first_block + index) * entries_per_map_block;
+        return run_unless_cancelled(
+            free_block_extents(std::max(begin, block_begin),
+                               std::min(end, block_begin + entries_per_map_block), cancellation),
+            cancellation);
+      });
+}
+
+Task<Status> LayerWriter::free_block_extents(uint64_t begin, uint64_t end,
+                                             const Cancellation& cancellation) {
+  Result<std::vector<uint64_t>> extents = co_await list_inheriting_extents(begin, end);
+  if (!extents) {
+    co_return forward_error(extents);
   }
-  co_return co_await io_.get_map().trim_extents(head_, begin, end, cancellation,
-                                                std::move(fallback));
+  const auto zero_mapped_extents = [this, &cancellation](uint64_t first, uint64_t next) {
+    return zero_parts(first * extent_size, next * extent_size, /*deallocate=*/true, cancellation);
+  };
+  Task<Status> trim = io_.get_map().trim_extents(head_, begin, end, cancellation,
+                                                 {zero_mapped_extents, std::move(*extents)});
+  co_return co_await trim;
 }
 
 Task<Result<std::vector<uint64_t>>> LayerWriter::list_inheriting_extents(uint64_t begin,
@@ -270,40 +278,6 @@ Task<Result<std::vector<uint64_t>>> LayerWriter::list_inheriting_extents(uint64_
     }
   }
   co_return status.map([&] { return std::move(extents); });
-}
-
-Task<Status> LayerWriter::hide_ancestors(uint64_t begin, uint64_t end) {
-  const Result<std::vector<uint64_t>> extents = co_await list_inheriting_extents(begin, end);
-  if (!extents) {
-    co_return forward_error(extents);
-  }
-  if (!extents->empty()) {
-    const size_t size = (end - begin) * sizeof(MapEntry);
-    Transaction transaction =
-        co_await store_.get_journal().start_transaction(get_transaction_size(1, size));
-    Result<BlockPin> pin =
-        co_await store_.pin_intact_block(get_map_block(head_.disk_id, begin), LockMode::exclusive);
-    if (!pin) {
-      co_return forward_error(pin);
-    }
-    if (Status status = co_await store_.ensure_block_space(*pin); !status) {
-      co_return status;
-    }
-    std::vector<MapEntry> entries(end - begin);
-    std::memcpy(entries.data(), &get_block_payload(pin->get_bytes())[get_map_entry_offset(begin)],
-                size);
-    for (const uint64_t extent : *extents) {
-      MapEntry& entry = entries[extent - begin];
-      entry |= is_entry_lost(entry) ? 0 : opaque_entry_flag;
-    }
-    increment_counter<"layers.opaque_entries_set">();
-    transaction.write_bytes(*pin, get_map_entry_offset(begin),
-                            {reinterpret_cast<const uint8_t*>(entries.data()), size});
-    transaction.finish();
-  }
-  // This includes the flags that a concurrent trim has just set.
-  co_await io_.get_map().commit_mappings(head_.disk_id, {begin * extent_size, 1});
-  co_return {};
 }
 
 }  // namespace fencevol

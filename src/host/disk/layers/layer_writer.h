@@ -42,14 +42,15 @@ class LayerWriter {
   // Takes a range of whole blocks.
   Task<Status> zero_blocks(uint64_t begin, uint64_t end, bool deallocate,
                            const Cancellation& cancellation);
+  Task<Status> zero_parts(uint64_t begin, uint64_t end, bool deallocate,
+                          const Cancellation& cancellation);
   // The same within one extent.
   Task<Status> zero_part(uint64_t offset, uint32_t length, bool deallocate);
   Task<Status> zero_pinned_part(ExtentAddress extent, ByteRange range, BlockMask inherited,
                                 bool deallocate);
-  Task<Status> free_extents(uint64_t begin, uint64_t end, const Cancellation& cancellation,
-                            Task<Status> fallback);
-  // Takes extents of one map block. Completes when the head's entries durably hide the ancestors.
-  Task<Status> hide_ancestors(uint64_t begin, uint64_t end);
+  Task<Status> free_extents(uint64_t begin, uint64_t end, const Cancellation& cancellation);
+  // These two take extents of one map block.
+  Task<Status> free_block_extents(uint64_t begin, uint64_t end, const Cancellation& cancellation);
   Task<Result<std::vector<uint64_t>>> list_inheriting_extents(uint64_t begin, uint64_t end);
 
   DiskIo& io_;

@@ -1,6 +1,5 @@
 #include "host/disk/move/move_side.h"
 
-#include "base/check.h"
 #include "base/counters.h"
 #include "host/disk/catalog/disk_name.h"
 #include "host/disk/layers/layer_lookup.h"
@@ -177,13 +176,9 @@ Task<BlockMask> MoveSide::find_allocated_blocks(DiskRange range) {
   if (lookup.get_layers().empty() || !lookup.get_layers().front().address) {
     co_return lookup.get_unknown_blocks();
   }
-  const ExtentAddress extent = *lookup.get_layers().front().address;
-  const Result<Bytes> reply = co_await await_callback<Result<Bytes>>([&](auto done) {
-    volume_.execute_direct(extent, {0, extent_size}, ReadBlockMask{}, std::move(done));
-  });
-  const std::optional<BlockMask> stored = reply ? decode<BlockMask>(*reply) : std::nullopt;
-  FENCEVOL_CHECK(stored.has_value(), "the mask of extent {} is malformed", extent.extent);
-  co_return *stored | lookup.get_occupied_blocks();
+  const BlockMask stored =
+      co_await read_stored_blocks(volume_, *lookup.get_layers().front().address);
+  co_return stored | lookup.get_occupied_blocks();
 }
 
 Task<Result<DiskHeader>> MoveSide::read_header() {
