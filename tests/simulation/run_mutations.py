@@ -29,6 +29,10 @@ class Mutation:
     replacement: str
     expected_violations: tuple[str, ...]  # Values of Violation::promise.
     options: tuple[str, ...] = ()  # Of `simulate`, for a fault that the defaults rarely draw.
+    scenario: str = ""  # A filter of `simulation_test`, for a history that no seed draws.
+
+    def get_program_name(self) -> str:
+        return "simulation_test" if self.scenario else "simulate"
 
 
 MUTATIONS = (
@@ -233,6 +237,29 @@ MUTATIONS = (
         "false",
         ("attachment",),
     ),
+    Mutation(
+        "I25-flush-ignores-changed-map-blocks",
+        "src/host/disk/layers/open_chain.cpp",
+        "map_.record_dependency(disk_, state.head->disk_id, range);",
+        "static_cast<void>(state); static_cast<void>(range);",
+        WRONG_DATA + ("snapshot",),
+    ),
+    Mutation(
+        "I26-merge-with-one-copy",
+        "src/host/disk/redundancy.cpp",
+        "!view.is_fully_in_sync(TargetId{index}) || ",
+        "",
+        (),
+        scenario="ResizeRollback.SnapshotDeletion*",
+    ),
+    Mutation(
+        "I26-move-ignores-floors",
+        "src/host/disk/redundancy.cpp",
+        "entry.committed_floor.reaches(shard.committed_position);",
+        "entry.epoch >= shard.adopted_epoch;",
+        (),
+        scenario="*OldDestination.Stores*",
+    ),
 )
 
 
@@ -256,7 +283,7 @@ def run_build_step(command: list[str]) -> str:
 
 
 def build_mutant(mutation: Mutation, build_commands: list[str], output_directory: Path) -> Path:
-    """Returns a `simulate` program with the mutation. `build_commands` are those of the original.
+    """Returns the mutated program. `build_commands` are those of the original.
 
     The mutated object precedes the static libraries, so the linker ignores the original object.
     """
@@ -294,6 +321,13 @@ def find_violation(program: Path, mutation: Mutation, seeds: range, job_count: i
     return None
 
 
+def find_failed_scenario(program: Path, mutation: Mutation) -> str | None:
+    """Returns the first line that reports a failed expectation."""
+    command = [str(program), f"--gtest_filter={mutation.scenario}"]
+    output = subprocess.run(command, stdout=subprocess.PIPE, text=True).stdout
+    return next((line for line in output.splitlines() if line.startswith("[  FAILED  ]")), None)
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="mutations to run; default: all")
@@ -319,14 +353,21 @@ def main() -> int:
         apply_mutation(mutation)
     if arguments.check_snippets:
         return 0
-    subprocess.run([REPOSITORY / "scripts/build", "release", "simulate"], check=True)
-    build_commands = run_build_step(["ninja", "-t", "commands", "simulate"]).splitlines()
+    program_names = {mutation.get_program_name() for mutation in mutations}
+    subprocess.run([REPOSITORY / "scripts/build", "release", *program_names], check=True)
+    build_commands = {
+        name: run_build_step(["ninja", "-t", "commands", name]).splitlines()
+        for name in program_names
+    }
     last_seeds: dict[str, int] = json.loads(SEEDS_PATH.read_text())
     missed_count = 0
     with tempfile.TemporaryDirectory(prefix="mutations.", dir=BUILD_DIRECTORY) as directory:
 
         def try_last_seed(mutation: Mutation) -> tuple[Path, str | None]:
-            program = build_mutant(mutation, build_commands, Path(directory))
+            commands = build_commands[mutation.get_program_name()]
+            program = build_mutant(mutation, commands, Path(directory))
+            if mutation.scenario:
+                return program, find_failed_scenario(program, mutation)
             seed = last_seeds.get(mutation.name, 1)
             seeds = range(seed, seed + 2)  # A single seed has another output format.
             return program, find_violation(program, mutation, seeds, 1)
@@ -335,11 +376,12 @@ def main() -> int:
             results = executor.map(try_last_seed, mutations)
         all_seeds = range(1, arguments.seed_count + 1)
         for mutation, (program, line) in zip(mutations, results):
-            line = line or find_violation(program, mutation, all_seeds, arguments.jobs)
+            if line is None and not mutation.scenario:
+                line = find_violation(program, mutation, all_seeds, arguments.jobs)
             missed_count += line is None
-            result = line or f"NOT CAUGHT in {arguments.seed_count} seeds"
+            result = line or f"NOT CAUGHT in {mutation.scenario or f'{arguments.seed_count} seeds'}"
             print(f"{mutation.name}: {result}", flush=True)
-            if line and arguments.update_seeds:
+            if line and arguments.update_seeds and not mutation.scenario:
                 last_seeds[mutation.name] = int(line.split()[1])
                 SEEDS_PATH.write_text(json.dumps(last_seeds, indent=2, sort_keys=True) + "\n")
     return 1 if missed_count else 0

@@ -15,7 +15,7 @@ class SnapshotModel {
  public:
   static constexpr uint32_t cell_size = block_size / 2;
   static constexpr size_t cells_per_region = 8;
-  static constexpr size_t region_count = 2;
+  static constexpr size_t region_count = 8;  // A merge into a disk's head then has three batches.
   static constexpr size_t cell_count = region_count * cells_per_region;
   static constexpr uint64_t disk_size = (region_count + 1) * extent_size;
 
