@@ -39,3 +39,14 @@ can therefore lack writes of its last milliseconds, as they would without a move
 
 To get the floors early, the host sends an empty addition to the name filter, and the monitors put the current floors into each view that changes the filter.
 A new request would have needed a new wire version.
+
+## Cost
+
+Three alternating runs on ten busy cores, with stores in memory and a disk that is wholly overwritten after its snapshot. Times are in ms.
+
+| Command | Release 0.3.0 | Now |
+|---|---|---|
+| `snapshot delete`, 1 MiB | 37, 49, 37 | 37, 66, 42 |
+| `snapshot delete`, 256 MiB | 838, 931, 854 | 760, 1,141, 794 |
+| `disk move`, 1 MiB | 73, 77, 48 | 339, 422, 359 |
+| `disk move`, 256 MiB | 624, 820, 922 | 1,040, 1,213, 1,064 |
