@@ -1,8 +1,11 @@
 """The commands for snapshots and clones, with real clients."""
 
 import json
+import re
 import struct
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -127,3 +130,18 @@ def test_clones_stay_in_their_pair_unless_they_are_copied(two_pairs):
         assert json.loads(two_pairs.run_cli("disk", "info", name, "--json"))["pair"] == pair
         run_qemu_io(host, name, "read -P 1 0 1M")
     two_pairs.run_cli("check")
+
+
+# K984. A host needs its cache of 32 MiB, and 128 MiB.
+def test_concurrent_deletions_keep_the_memory_bound(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, store_size="512M")
+    other_disks = [f"volume-{index:036d}" for index in range(10_000)]
+    cluster.run_cli("disk", "create", "template", *other_disks, "--size", "1M")
+    cluster.run_cli("snapshot", "create", "template@base")
+    clones = [f"clone-{index}" for index in range(64)]
+    cluster.run_cli("disk", "clone", "template@base", *clones)
+    with ThreadPoolExecutor(len(clones)) as executor:
+        list(executor.map(lambda clone: cluster.run_cli("disk", "delete", clone), clones))
+    status = Path(f"/proc/{cluster.hosts[0].get_pid()}/status").read_text()
+    assert int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) * 1024 < 160 * MIB

@@ -105,11 +105,10 @@ Task<Status> LayerCollector::collect_layers(std::set<uint64_t> owner_ids, bool m
         result = make_error(ErrorCode::busy, "another host is changing the layers of disk {}", id);
       }
     }
-    const Result<std::vector<CatalogEntry>> entries = co_await context_.catalog.list_entries();
-    if (!entries) {
-      co_return forward_error(entries);
+    LayerGraph graph;
+    if (Status status = co_await scan_limiter_.run_task(scan_layers(locked_ids, graph)); !status) {
+      co_return status;
     }
-    LayerGraph graph(*entries);
     std::vector<Status> statuses(locked_ids.size());
     std::ignore = co_await for_each_index(statuses.size(), owner_concurrency, [&](uint64_t index) {
       return store_result(collect_owner(graph, locked_ids[index], owner_ids), statuses[index]);
@@ -120,6 +119,14 @@ Task<Status> LayerCollector::collect_layers(std::set<uint64_t> owner_ids, bool m
     }
   }
   co_return result;
+}
+
+Task<Status> LayerCollector::scan_layers(const std::vector<uint64_t>& owner_ids,
+                                         LayerGraph& graph) {
+  const Result<std::vector<CatalogEntry>> entries = co_await context_.catalog.list_entries();
+  co_return entries.map([&](const std::vector<CatalogEntry>& listed) {
+    graph = LayerGraph(listed).extract_owners(owner_ids);
+  });
 }
 
 Task<Status> LayerCollector::collect_owner(LayerGraph& graph, uint64_t owner_id,

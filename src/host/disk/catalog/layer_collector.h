@@ -30,6 +30,8 @@ class LayerCollector {
 
  private:
   Task<Status> collect_layers(std::set<uint64_t> owner_ids, bool may_wait);
+  // Sets `graph` to the part of the catalog that concerns `owner_ids`.
+  Task<Status> scan_layers(const std::vector<uint64_t>& owner_ids, LayerGraph& graph);
   // These require the owner's maintenance lock, and keep `graph` current.
   Task<Status> collect_owner(LayerGraph& graph, uint64_t owner_id,
                              std::set<uint64_t>& template_ids);
@@ -40,6 +42,7 @@ class LayerCollector {
 
   const LayerContext context_;
   ForeignData& foreign_data_;
+  TaskLimiter scan_limiter_{4};  // Each scan holds a copy of the whole catalog.
   CopyLimiters copy_limiters_;
   std::set<uint64_t> deferred_owner_ids_;  // After this epoch, RecoveryCleanup finds them.
 };

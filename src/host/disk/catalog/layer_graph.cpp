@@ -61,6 +61,27 @@ const CatalogEntry* LayerGraph::find_merge_child(const CatalogEntry& layer) cons
   return child->get_owner_id() == layer.get_owner_id() ? child : nullptr;
 }
 
+LayerGraph LayerGraph::extract_owners(const std::vector<uint64_t>& owner_ids) const {
+  std::set<uint64_t> ids(owner_ids.begin(), owner_ids.end());
+  for (const uint64_t owner_id : owner_ids) {
+    for (const uint64_t id : list_owned_layers(owner_id)) {
+      const CatalogEntry& layer = entries_.at(id);
+      ids.insert({id, layer.get_parent_id()});
+      for (const std::vector<uint64_t>& related :
+           {list_chain(layer), list_children(id), list_ids(heads_, id)}) {
+        ids.insert(related.begin(), related.end());
+      }
+    }
+  }
+  LayerGraph graph;
+  for (const uint64_t id : ids) {
+    if (const CatalogEntry* entry = find_entry(id)) {
+      graph.set_entry(*entry);
+    }
+  }
+  return graph;
+}
+
 std::vector<uint64_t> LayerGraph::list_ids(const References& references, uint64_t referenced_id) {
   std::vector<uint64_t> ids;
   for (auto next = references.lower_bound({referenced_id, 0});

@@ -35,6 +35,8 @@ class LayerGraph {
   bool is_needed(uint64_t id) const { return is_head(id) || !list_children(id).empty(); }
   // Returns the layer into which `layer` can be merged, or null.
   const CatalogEntry* find_merge_child(const CatalogEntry& layer) const;
+  // Returns the layers of `owner_ids`, their children, and the chains of those layers.
+  LayerGraph extract_owners(const std::vector<uint64_t>& owner_ids) const;
 
  private:
   // Pairs of a referenced id and the id of the entry that has the reference.
