@@ -239,6 +239,19 @@ def test_drain_follows_a_failover(unstarted_cluster):
     cluster.run_cli("check")
 
 
+def test_drain_does_not_wait_for_a_shard_that_waits_for_its_host(unstarted_cluster):
+    """K948: a rebooted target without its peer needs the report or the fence of each host."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=[*SETTINGS, "idle_fence_timeout=1h"])
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    _export, _handle = attach_and_write(host, disk)
+    host.kill_process()
+    cluster.cut_power(cluster.targets)
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(Node.start_process, [cluster.targets[0], host]))
+    wait_until(lambda: "crash_drain" in host.read_log(), "the drain has ended")
+
+
 def test_drain_reconnects_after_a_reset(unstarted_cluster):
     """K948."""
     cluster, targets = unstarted_cluster, ["target-0", "target-1"]

@@ -4,6 +4,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "base/units.h"
 #include "protocol/channels.h"
 
 namespace fencevol::crash_log {
@@ -13,10 +14,8 @@ namespace {
 constexpr uint64_t first_drain_number = uint64_t{1} << 62;
 constexpr size_t max_write_block_count = 64;
 constexpr size_t max_uncommitted_write_count = 32;
-// A primary refuses a request by a close, which looks like a reset.
-constexpr size_t max_failed_session_count = 20;
-// The first views can come from a monitor that has yet to learn of the log's epoch.
-constexpr Duration old_view_timeout = 5s;
+// Besides the time of a failover. A shard can wait for this host's fence, which its join requests.
+constexpr Duration progress_timeout = 5s;
 constexpr Duration view_poll_interval = 2ms;
 constexpr Duration reconnect_delay = 50ms;
 
@@ -81,38 +80,42 @@ Task<Status> ShardDrain::commit_writes() {
 }
 
 // P8: host ids and epochs repeat in a volume that was formatted again, where another host has them.
-Result<bool> ShardDrain::check_identity() {
-  const auto [host, epoch] = head_.identity;
-  const HostEntry* entry = view_->find_host(host);
-  if (entry != nullptr && entry->name == context_.node.name &&
-      to_integer(shard_) < view_->shards.size()) {
-    if (entry->epoch > epoch || (entry->epoch == epoch && entry->state == HostState::fencing)) {
-      return make_error(ErrorCode::stale, "the host is fenced in epoch {}", epoch);
-    }
-    if (entry->epoch == epoch && entry->state == HostState::active) {
-      return true;
-    }
-  }
-  const TimePoint now = context_.loop.get_time();
-  old_view_time_ = old_view_time_.value_or(now);
-  if (now - *old_view_time_ < old_view_timeout) {
-    return false;
-  }
-  return make_error(ErrorCode::invalid_argument,
-                    "the log is of another volume: this host does not have id {} and epoch {}",
-                    host, epoch);
+const HostEntry* ShardDrain::find_own_entry() const {
+  const HostEntry* entry = view_->find_host(head_.identity.host);
+  return entry != nullptr && entry->name == context_.node.name &&
+                 to_integer(shard_) < view_->shards.size()
+             ? entry
+             : nullptr;
 }
 
-// The host could not join without a view and a primary either, so those waits end only by its
-// fence.
 void ShardDrain::follow_view() {
   view_timer_->start(view_poll_interval);
-  const Result<bool> is_active = view_ ? check_identity() : false;
-  if (!is_active) {
-    finish_drain(forward_error(is_active));
+  if (!view_) {
+    return;  // The host could not join either.
+  }
+  const HostEntry* host = find_own_entry();
+  const HostEpoch epoch = head_.identity.epoch;
+  if (host != nullptr &&
+      (host->epoch > epoch || (host->epoch == epoch && host->state == HostState::fencing))) {
+    finish_drain(make_error(ErrorCode::stale, "the host is fenced in epoch {}", epoch));
     return;
   }
-  if (!*is_active) {
+  // The first views can come from a monitor that has yet to learn of the log's epoch.
+  const bool is_active =
+      host != nullptr && host->epoch == epoch && host->state == HostState::active;
+  const TimePoint now = context_.loop.get_time();
+  const Duration timeout = progress_timeout + context_.node.settings.target_timeout;
+  progress_time_ = progress_time_.value_or(now);
+  if (now - *progress_time_ >= timeout) {
+    finish_drain(
+        is_active
+            ? make_error(ErrorCode::timeout, "no commit for {}", format_duration(timeout))
+            : make_error(ErrorCode::invalid_argument,
+                         "the log is of another volume: this host does not have id {} and epoch {}",
+                         head_.identity.host, epoch));
+    return;
+  }
+  if (!is_active) {
     return;
   }
   const ShardEntry& entry = view_->get_shard(shard_);
@@ -136,14 +139,10 @@ void ShardDrain::connect(const std::string& address) {
       Hello{head_.cluster_id, shard_, head_.identity.host, first_drain_number + head_.drain_count});
 }
 
+// A primary refuses a request by a close, which looks like a reset, so every close is retried.
 void ShardDrain::handle_close(const Error& error) {
   if (!std::exchange(has_logged_close_, true)) {
     log_warning("shard {}: the crash drain reconnects: {}", shard_, error.message);
-  }
-  if (sent_count_ > committed_count_ && ++failed_session_count_ == max_failed_session_count) {
-    finish_drain(make_error(error.code, "the primary has ended {} sessions without a commit ({})",
-                            failed_session_count_, error.message));
-    return;
   }
   view_timer_->start(reconnect_delay);
   connection_.reset();
@@ -167,7 +166,7 @@ void ShardDrain::handle_message(const PrimaryMessage& message) {
     while (committed_count_ < sent_count_ &&
            writes_[committed_count_].sequence <= notice->sequence) {
       ++committed_count_;
-      failed_session_count_ = 0;
+      progress_time_.reset();
     }
   } else {
     return;

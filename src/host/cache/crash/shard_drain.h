@@ -33,8 +33,7 @@ class ShardDrain {
   Task<Status> commit_writes();
 
  private:
-  // Returns whether `view_` shows the log's epoch as active. It fails if no later view can.
-  Result<bool> check_identity();
+  const HostEntry* find_own_entry() const;
   void follow_view();
   void connect(const std::string& address);
   void handle_close(const Error& error);
@@ -55,8 +54,7 @@ class ShardDrain {
   ShardEpoch epoch_{};  // Of the last connection.
   size_t sent_count_ = 0;
   size_t committed_count_ = 0;
-  size_t failed_session_count_ = 0;         // Since the last commit.
-  std::optional<TimePoint> old_view_time_;  // Of the first view without the log's epoch.
+  std::optional<TimePoint> progress_time_;  // Of the first poll with a view since the last commit.
   bool has_logged_close_ = false;
   Callback<Status> done_;
   const std::unique_ptr<Timer> view_timer_;
