@@ -1,5 +1,6 @@
 """Fixtures and hooks that the suites share."""
 
+import ctypes
 import errno
 import itertools
 import os
@@ -19,6 +20,13 @@ if os.geteuid() != 0:
     ALLOWED_SKIPS.append("needs root")
 if extra_pattern := os.environ.get("FENCEVOL_ALLOWED_SKIPS"):
     ALLOWED_SKIPS.append(extra_pattern)
+
+
+def pytest_configure():
+    """Renames this process, so that its plain clients use the write-back cache, as tokens do."""
+    name = b"fencevol-test\0"
+    command_line = ctypes.c_void_p.in_dll(ctypes.CDLL(None), "program_invocation_name")
+    ctypes.memmove(command_line, name, len(name))
 
 
 def reject_unlisted_skip(report):

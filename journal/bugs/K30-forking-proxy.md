@@ -25,3 +25,13 @@
 ## Since [plain export names](../plain-export-names.md) were restricted
 
 **Closed for tokens and known proxies** (`tests/cluster/test_relayed_clients.py`). Through a plain name, an unknown program that changes its process or host still looks new.
+
+## Since [plain writes are write-through](../plain-write-through.md)
+
+- **Found by** model testers again, as three histories: a reconnect to another host, a proxy that executes a program for each connection, and a renamed host (J18).
+  `qemu-img convert` also reported success for a copy that was not saved (J26).
+- **Cause.** A plain client had unflushed writes, and only its process connected them with its flush.
+- **Fix.** A plain write is committed before its reply, except for programs that never reconnect. So are the writes of `qemu-img convert`, even with a token.
+  An alias admits only programs that are known not to be proxies.
+- **Tests.** `tests/cluster/test_write_through_clients.py`.
+- **What remains.** A displaced client that looks new can write again, which is [K1120](K1120-displaced-client-looks-new.md). A copy of a shared disk is still of no single instant.

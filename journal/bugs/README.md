@@ -438,3 +438,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K966](K966-bitmap-query-deadlocks-a-deletion.md): An abandoned bitmap query deadlocked `snapshot delete` and `disk rename`
 - [K1006](K1006-merge-drops-a-reservation.md): A snapshot's deletion dropped a `NO_HOLE` reservation
 - [K984](K984-deletions-exceed-the-host-memory.md): Concurrent snapshot deletions exceeded the host's memory
+- [K938](K938-unread-reply-of-an-unknown-proxy.md): Behind an unlisted proxy, an attachment repeats a write over a newer one
+- [K1120](K1120-displaced-client-looks-new.md): A displaced client behind an unknown proxy writes again

@@ -26,8 +26,7 @@ constexpr size_t flags_index = 6;
 constexpr size_t thread_count_index = 17;
 constexpr size_t start_time_index = 19;
 
-constexpr uint32_t fork_without_exec_flag = 0x40;  // The kernel's PF_FORKNOEXEC.
-constexpr uint32_t exiting_flag = 0x4;             // The kernel's PF_EXITING.
+constexpr uint32_t exiting_flag = 0x4;  // The kernel's PF_EXITING.
 
 // A command line can have millions of arguments, which each open would copy on the event loop.
 constexpr size_t max_operand_count = 256;
@@ -135,13 +134,6 @@ Result<ProcessIdentity> read_parent_process(const ProcessIdentity& process) {
     return make_error(ErrorCode::not_found, "cannot find the parent of process {}", process.pid);
   }
   return read_process_identity(parent_pid);
-}
-
-bool has_fork_flag(const ProcessIdentity& process) {
-  const std::vector<std::string> fields = read_stat_fields(process.pid);
-  uint32_t flags = 0;
-  return fields.size() <= flags_index || !absl::SimpleAtoi(fields[flags_index], &flags) ||
-         (flags & fork_without_exec_flag) != 0 || !is_process_running(process);
 }
 
 // SIGKILL stays among the signals of the thread group until the process is reaped. Another fatal

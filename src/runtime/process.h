@@ -14,9 +14,6 @@ Result<ProcessIdentity> read_process_identity(uint32_t pid);
 // As Runtime::get_parent_process().
 Result<ProcessIdentity> read_parent_process(const ProcessIdentity& process);
 
-// As Runtime::is_process_forked().
-bool has_fork_flag(const ProcessIdentity& process);
-
 // As Runtime::is_process_killed().
 bool has_pending_kill(const ProcessIdentity& process);
 

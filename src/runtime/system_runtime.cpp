@@ -202,10 +202,6 @@ class UringRuntime final : public SystemRuntime {
     return read_parent_process(process);
   }
 
-  bool is_process_forked(const ProcessIdentity& process) const override {
-    return has_fork_flag(process);
-  }
-
   bool is_process_killed(const ProcessIdentity& process) const override {
     return has_pending_kill(process);
   }

@@ -120,7 +120,7 @@ def test_client_behind_an_unknown_forking_proxy_loses_no_write(unstarted_cluster
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_qemu_that_has_lost_a_write_is_refused_by_another_host(unstarted_cluster, is_restarted):
+def test_qemu_of_a_crashed_host_is_refused_by_another_host(unstarted_cluster, is_restarted):
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["host.dirty_timeout=1h"])
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
@@ -132,7 +132,7 @@ def test_qemu_that_has_lost_a_write_is_refused_by_another_host(unstarted_cluster
         host.kill_process()
         if is_restarted:
             host.start_process()
-        run_qemu_io(other_host, disk, "read -P 0 0 4k")
+        run_qemu_io(other_host, disk, "read -P 1 0 4k")
         link.directory.symlink_to(other_host.directory)
         assert_refused_after_reconnect(client, other_host)
 
@@ -290,7 +290,7 @@ def test_attach_through_another_host_waits_for_the_close_of_the_first(cluster):
     assert client.returncode == 0
 
 
-def test_qemu_that_has_lost_a_write_on_an_added_host_is_refused_by_an_older_one(unstarted_cluster):
+def test_qemu_of_a_crashed_added_host_is_refused_by_an_older_one(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1, settings=["host.dirty_timeout=1h"])
     older_host, disk = cluster.hosts[0], cluster.create_disk()
@@ -301,6 +301,6 @@ def test_qemu_that_has_lost_a_write_on_an_added_host_is_refused_by_an_older_one(
         assert client.run_request("write -P 1 0 4k")
         link.directory.unlink()
         host.kill_process()
-        run_qemu_io(older_host, disk, "read -P 0 0 4k")
+        run_qemu_io(older_host, disk, "read -P 1 0 4k")
         link.directory.symlink_to(older_host.directory)
         assert_refused_after_reconnect(client, older_host)

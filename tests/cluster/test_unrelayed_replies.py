@@ -3,14 +3,15 @@
 import contextlib
 import os
 import signal
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import nbd
 import pytest
 
-from attachments import attach_export, get_token
-from clients import QemuClient, connect_handle, open_disk, run_qemu_io
+from attachments import attach_export, get_token, open_refused_export
+from clients import COMMAND_WRITE, QemuClient, RawClient, connect_handle, open_disk, run_qemu_io
 from harness import get_thread_states, wait_until
 from test_hidden_clients import start_socat
 
@@ -56,6 +57,22 @@ def test_client_of_a_paused_socat_resumes_only_if_its_reply_was_relayed(cluster,
         else:
             with pytest.raises(nbd.Error):
                 connect_handle(proxy, export)
+
+
+@pytest.mark.parametrize("is_reply_read", [False, True])
+def test_client_of_any_name_resumes_only_if_it_has_read_its_reply(cluster, is_reply_read):
+    """K938: this process could be a proxy."""
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    export = attach_export(host, disk)
+    with RawClient(host) as client:
+        client.open_export(export)
+        client.send_request(COMMAND_WRITE, 0, 4, b"data")
+        assert len(client.socket.recv(16, 0 if is_reply_read else socket.MSG_PEEK)) == 16
+        host.restart_process()
+    if is_reply_read:
+        run_qemu_io(host, export, "write 0 4k")
+    else:
+        assert "is stale" in open_refused_export(host, export)
 
 
 @contextlib.contextmanager

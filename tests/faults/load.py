@@ -16,8 +16,8 @@ from harness import DEFAULT_TIMEOUT, REPOSITORY, Node, get_thread_states, wait_u
 from history import Session, get_progress_path, read_sessions
 
 CLIENT_PROGRAM = Path(__file__).with_name("run_client.py")
-# Under another name a forked successor would be write-through, and have no writes to lose.
-CLIENT_NAME = "qemu-fault-client"
+# Under another name a plain client would be write-through, and have no writes to lose.
+CLIENT_NAME = "fencevol-fault-client"
 EXIT_TIMES_NAME = "exit-times.json"
 
 

@@ -328,9 +328,6 @@ void ClientConnection::enter_transmission_if_negotiated() {
     const auto users = std::views::keys(server_.lock_connections);
     session_->record_lock_use(is_under_lock({users.begin(), users.end()}));
   }
-  if (session_->is_relay()) {
-    transmission_->mark_relayed();
-  }
   handshake_.reset();
   report_reconnect();
   if (state_ == State::serving) {

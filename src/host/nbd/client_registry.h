@@ -86,9 +86,6 @@ class ClientRegistry {
   std::vector<ProcessIdentity> list_namespace_commands(const ProcessIdentity& client) const {
     return context_.runtime.list_namespace_commands(client);
   }
-  bool is_client_forked(const ProcessIdentity& client) const {
-    return context_.runtime.is_process_forked(client);
-  }
   std::optional<ProcessIdentity> find_parent_process(const ProcessIdentity& client) const;
   bool is_client_alive(const ProcessIdentity& client) const {
     return context_.runtime.is_process_alive(client);

@@ -48,26 +48,21 @@ Status DiskSession::check_client_identity() const {
   return {};
 }
 
-void DiskSession::classify_intermediary(std::span<const std::string> arguments) {
-  is_relay_ = may_be_intermediary(arguments, /*is_forked=*/false);
-  needs_write_through_ = is_block_server(arguments) ||
-                         may_be_intermediary(arguments, registry_.is_client_forked(*client_));
-}
-
 // P7: the alias may have named another token before, whose client has lost writes or was displaced.
 // Nothing shows the age of a client behind an intermediary.
 Status DiskSession::check_alias_client(ClientToken token, uint64_t min_start_time) const {
-  if (!needs_write_through_ && client_->start_time >= min_start_time) {
+  const bool is_direct = is_direct_client(arguments_);
+  if (is_direct && client_->start_time >= min_start_time) {
     return {};
   }
   increment_counter<"attachment.alias_refused">();
-  return make_error(ErrorCode::unauthenticated,
-                    "process {} cannot use an alias, because it {}. If this is the client of the "
-                    "alias's previous token, stop it; otherwise use token {} in the export name",
-                    client_->pid,
-                    needs_write_through_ ? "may be a proxy or a block server"
-                                         : "started before `fencevol attach --alias`",
-                    format_client_token(token));
+  return make_error(
+      ErrorCode::unauthenticated,
+      "process {} cannot use an alias, because it {}. If this is the client of the "
+      "alias's previous token, stop it; otherwise use token {} in the export name",
+      client_->pid,
+      is_direct ? "started before `fencevol attach --alias`" : "may be a proxy or a block server",
+      format_client_token(token));
 }
 
 Task<Status> DiskSession::open_attachment(AttachmentTable& attachments, AttachmentKey key,
@@ -75,8 +70,7 @@ Task<Status> DiskSession::open_attachment(AttachmentTable& attachments, Attachme
   if (Status status = check_client_identity(); !status) {
     co_return status;
   }
-  const std::vector<std::string> arguments = co_await read_arguments(*client_);
-  classify_intermediary(arguments);
+  arguments_ = co_await read_arguments(*client_);
   if (min_start_time) {
     if (Status status = check_alias_client(key.token, *min_start_time); !status) {
       co_return status;
@@ -106,10 +100,9 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
     co_return status;
   }
   disks_ = &disks;
-  const std::vector<std::string> arguments = co_await read_arguments(*client_);
-  ClientTraits traits = classify_client(arguments);
-  has_block_nodes_ = traits.is_vm || traits.is_incoming || is_storage_daemon(arguments);
-  classify_intermediary(arguments);
+  arguments_ = co_await read_arguments(*client_);
+  ClientTraits traits = classify_client(arguments_);
+  has_block_nodes_ = traits.is_vm || traits.is_incoming || is_storage_daemon(arguments_);
 
   // A stale client is refused before the open, which other hosts would count as a foreign open.
   const Result<DiskInfo> disk = co_await await_callback<Result<DiskInfo>>(
@@ -131,7 +124,7 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
                          "restored; shut it down, and start it with a token");
   }
 
-  if (may_reconnect_silently(arguments) &&
+  if (may_reconnect_silently(arguments_) &&
       registry_.find_writer_state(*client_, disk->id) == nullptr) {
     const auto probe_disk = [this, disk_id = disk->id](Callback<Status> done) {
       disks_->probe_disk(

@@ -56,11 +56,8 @@ class DiskSession {
   const ProcessIdentity& get_client() const { return *client_; }
   // Whether the client is a VM or a qemu-storage-daemon. Requires that a disk is open.
   bool has_block_nodes() const { return has_block_nodes_; }
-  // P7: if it returns true the client's reconnect would look like a new client, so each of its
-  // writes must be committed before the reply.
-  bool needs_write_through() const { return needs_write_through_; }
-  // Whether the client is a program that is known to relay the connection of another one.
-  bool is_relay() const { return is_relay_; }
+  // Returns the client's command line as of the open, and forgets it.
+  std::vector<std::string> take_arguments() { return std::exchange(arguments_, {}); }
   // Fails if one of Runtime::list_namespace_commands() has ended. The client then runs only because
   // pid 1 of its PID namespace has ignored the signal that killed that command.
   Status check_namespace_commands() const;
@@ -84,7 +81,6 @@ class DiskSession {
 
  private:
   Status check_client_identity() const;
-  void classify_intermediary(std::span<const std::string> arguments);
   Status check_alias_client(ClientToken token, uint64_t min_start_time) const;
   // Fails if the client is stale for `disk`, or has closed.
   Task<Status> check_open(DiskInfo disk);
@@ -100,11 +96,10 @@ class DiskSession {
   RegistryCommitter& committer_;
   TrafficRecorder& recorder_;
   Result<ProcessIdentity> client_;
+  std::vector<std::string> arguments_;
   std::vector<ProcessIdentity> namespace_commands_;  // As of the open.
   bool has_block_nodes_ = false;
   bool is_host_reopen_ = false;
-  bool needs_write_through_ = false;
-  bool is_relay_ = false;
   bool is_suspendable_ = false;  // The open has succeeded, and the handle is not marked as flushed.
   bool is_reopening_ = false;
   Function<bool()> is_client_closed_;

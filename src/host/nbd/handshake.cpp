@@ -229,6 +229,7 @@ Task<Result<PairReference>> Handshake::route_export(std::string text) {
   }
   option_->disk_name = name->disk_name;
   const PairServer* lock_pair = control_.use_lock_token(parse_client_token(name->client));
+  option_->has_lock_token = lock_pair != nullptr;
   if (name->client.empty() || lock_pair != nullptr) {
     Result<PairReference> pair = co_await router_.find_pair(name->disk_name);
     if (pair && lock_pair != nullptr && pair->get() != lock_pair) {
@@ -510,13 +511,16 @@ Task<Status> Handshake::open_disk(DiskManager& disks) {
 void Handshake::enter_transmission(const std::string& export_name) {
   state_ = State::ended;
   const DiskInfo& disk = session_.get_handle()->get_info();
+  const bool is_recognizable =
+      option_->token || option_->has_lock_token || has_application_commands_;
   result_ = NegotiatedFeatures{
       .disk_size = disk.size,
       .has_structured_replies = has_structured_replies_,
       .contexts = context_export_ == export_name ? contexts_ : MetaContexts{},
       .has_application_commands = has_application_commands_,
       .is_read_only = (get_export_flags(disk) & export_flag_read_only) != 0,
-      .is_write_through = session_.needs_write_through() || disk.is_write_through};
+      .is_write_through =
+          disk.is_write_through || needs_write_through(session_.take_arguments(), is_recognizable)};
 }
 
 void Handshake::send_reply(uint32_t type, ByteView head, ByteView tail) {

@@ -173,7 +173,8 @@ bool Transmission::has_unanswered_modification() const {
 }
 
 bool Transmission::has_unrelayed_reply() const {
-  return is_relayed_ && has_received_modification_ && socket_.has_unread_output();
+  return has_received_modification_ && disk_ != nullptr && disk_->is_shared() &&
+         socket_.has_unread_output();
 }
 
 bool Transmission::has_running_modification() const {

@@ -97,12 +97,11 @@ class Transmission {
   // Sends the errors of the modifications among them. A target can apply one until the host is
   // `fenced`, so an earlier error would let it take effect after its failure.
   void finish_fence();
-  // The peer is a proxy, which discards its unread replies when a send to a closed socket fails.
-  void mark_relayed() { is_relayed_ = true; }
   // Whether a modification has started whose reply has not left the output queue, or may be among
   // those of has_unrelayed_reply().
   bool has_unanswered_modification() const;
-  // Whether the peer is a proxy that has sent a modification, and has yet to read a reply.
+  // Whether the peer has sent a modification to a shared disk, and has yet to read a reply. Any
+  // peer may be a proxy, which discards its unread replies when a send to a closed socket fails.
   bool has_unrelayed_reply() const;
   // Whether a modification was acknowledged after the start of the last successful flush.
   bool has_unflushed_modification() const { return flushed_count_ < acknowledged_count_; }
@@ -184,7 +183,6 @@ class Transmission {
   uint64_t flushed_count_ = 0;       // Those of them that a flush has covered.
   bool has_queued_modification_reply_ = false;
   bool has_received_modification_ = false;
-  bool is_relayed_ = false;
   bool is_blocked_ = false;        // Until an operation finishes or the output drains.
   bool was_ever_blocked_ = false;  // So requests may have accumulated in the socket.
   bool is_stopped_ = false;

@@ -145,8 +145,6 @@ class Runtime {
   virtual Result<ProcessIdentity> get_parent_process(const ProcessIdentity& process) const {
     return make_error(ErrorCode::not_found, "process {} has no parent", process.pid);
   }
-  // Whether `process` has not called exec() since its fork(). True if that is unknown.
-  virtual bool is_process_forked(const ProcessIdentity& /*process*/) const { return false; }
   // Whether `process` has received SIGKILL. It may keep its descriptors for a long time.
   virtual bool is_process_killed(const ProcessIdentity& /*process*/) const { return false; }
   // Returns each command of a `fencevol lock` whose process group includes pid 1 of a PID namespace

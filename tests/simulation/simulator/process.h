@@ -32,8 +32,9 @@ class SimulatedProcess final : public Runtime {
   ProcessIdentity get_process_identity() const override { return identity_; }
   BootId get_boot_id() const override;
   void exit_with_error(const Error& error) override;
+  // Under another name a plain client would be write-through, and have no write to lose.
   std::vector<std::string> get_process_arguments(const ProcessIdentity&) const override {
-    return {};
+    return {"fencevol-simulated-client"};
   }
 
   // The context of the main loop. Its node is the one in Simulator::get_cluster_config() that has

@@ -82,26 +82,32 @@ TEST(ClientTraitsTest, OnlyCommandsThatReadDataAreCopies) {
   EXPECT_FALSE(classify_arguments({"qemu-img", "info", "image"}).is_copy);
 }
 
-TEST(ClientTraitsTest, OnlyProgramsThatExportADiskAreBlockServers) {
-  for (const std::string program : {"/usr/bin/qemu-nbd", "qemu-storage-daemon", "nbdkit"}) {
-    EXPECT_TRUE(is_block_server(std::vector{program})) << program;
+TEST(ClientTraitsTest, PlainClientIsWriteThroughUnlessItNeverReconnects) {
+  for (const std::string program : {"python3", "socat", "qemu-io", "qemu-system-x86_64", ""}) {
+    EXPECT_TRUE(needs_write_through(std::vector{program}, /*is_recognizable=*/false)) << program;
+    EXPECT_FALSE(needs_write_through(std::vector{program}, /*is_recognizable=*/true)) << program;
   }
-  for (const std::string program : {"qemu-img", "qemu-io", "qemu-system-x86_64"}) {
-    EXPECT_FALSE(is_block_server(std::vector{program})) << program;
+  for (const std::string program : {"/usr/bin/fio", "nbdcopy", "fencevol", "fencevol-bench"}) {
+    EXPECT_FALSE(needs_write_through(std::vector{program}, /*is_recognizable=*/false)) << program;
   }
 }
 
-TEST(ClientTraitsTest, ForkedProcessMayBeAnIntermediaryUnlessItsProgramIsKnown) {
-  const auto check_program = [](const std::string& program, bool is_forked) {
-    return may_be_intermediary(std::vector{program}, is_forked);
-  };
-  EXPECT_TRUE(check_program("python3", true));
-  EXPECT_FALSE(check_program("python3", false));
-  for (const char* program : {"/sbin/nbd-client", "socat", "sshd: root@pts/0"}) {
-    EXPECT_TRUE(check_program(program, false)) << program;
+TEST(ClientTraitsTest, BlockServersAndImageCopiesAreWriteThroughEvenWithAToken) {
+  for (const std::string program :
+       {"/usr/bin/qemu-nbd", "qemu-storage-daemon", "nbdkit", "/sbin/nbd-client"}) {
+    EXPECT_TRUE(needs_write_through(std::vector{program}, /*is_recognizable=*/true)) << program;
   }
-  for (const char* program : {"/usr/bin/kvm", "qemu-system-x86_64", "qemu-storage-daemon", "fio"}) {
-    EXPECT_FALSE(check_program(program, true)) << program;
+  using Arguments = std::vector<std::string>;
+  EXPECT_TRUE(needs_write_through(Arguments{"qemu-img", "convert"}, /*is_recognizable=*/true));
+  EXPECT_FALSE(needs_write_through(Arguments{"qemu-img", "bench"}, /*is_recognizable=*/true));
+}
+
+TEST(ClientTraitsTest, OnlyKnownProgramsAreDirectClients) {
+  for (const std::string program : {"/usr/bin/kvm", "qemu-system-x86_64", "qemu-io", "fio"}) {
+    EXPECT_TRUE(is_direct_client(std::vector{program})) << program;
+  }
+  for (const std::string program : {"python3", "socat", "sshd: root@pts/0", "qemu-nbd", ""}) {
+    EXPECT_FALSE(is_direct_client(std::vector{program})) << program;
   }
 }
 

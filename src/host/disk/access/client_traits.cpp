@@ -6,10 +6,9 @@
 namespace fencevol {
 namespace {
 
-// Programs that relay a connection, or pass it to the kernel.
-constexpr auto intermediary_programs =
-    std::to_array<std::string_view>({"haproxy", "nbd-client", "nc", "nc.openbsd", "ncat", "netcat",
-                                     "socat", "socat1", "ssh", "systemd-socket-proxyd"});
+constexpr auto proxy_programs =
+    std::to_array<std::string_view>({"haproxy", "nc", "nc.openbsd", "ncat", "netcat", "socat",
+                                     "socat1", "ssh", "systemd-socket-proxyd"});
 
 // The options of qemu-system-x86_64 7.2 that take a value, except -incoming.
 constexpr std::string_view vm_options_with_value =
@@ -80,6 +79,25 @@ bool has_force_share_option(std::span<const std::string> arguments) {
   return false;
 }
 
+bool is_known_proxy(std::span<const std::string> arguments) {
+  // sshd replaces its arguments by a description of the session.
+  return (!arguments.empty() && arguments[0].starts_with("sshd")) ||
+         std::ranges::count(proxy_programs, get_program_name(arguments)) != 0;
+}
+
+// The flush of such a program's user can arrive through another process and another token, after a
+// migration or a restart. nbd-client passes its connection to the kernel.
+bool is_block_server(std::span<const std::string> arguments) {
+  const std::string program = get_program_name(arguments);
+  return program == "nbdkit" || program == "qemu-nbd" || program == "nbd-client" ||
+         is_storage_daemon(arguments);
+}
+
+// These programs serve no other process, and report a broken connection to their user.
+bool is_direct_tool(const std::string& program) {
+  return program == "fio" || program == "nbdcopy" || program.starts_with("fencevol");
+}
+
 // The commands of qemu-img that read a disk's data, and not only the metadata of its image.
 bool is_copy_command(const std::string& argument) {
   return argument == "commit" || argument == "compare" || argument == "convert" ||
@@ -96,7 +114,7 @@ ClientTraits classify_client(std::span<const std::string> arguments) {
   if (is_vm_program(program)) {
     return {.is_vm = true, .may_be_migration = is_incoming, .is_incoming = is_incoming};
   }
-  if (is_block_server(arguments) || may_be_intermediary(arguments, /*is_forked=*/false)) {
+  if (is_block_server(arguments) || is_known_proxy(arguments)) {
     return {.may_be_migration = false, .is_intermediary = true};
   }
   if (program == "qemu-img" || program == "nbdcopy") {
@@ -109,20 +127,20 @@ ClientTraits classify_client(std::span<const std::string> arguments) {
   return {.may_be_migration = program != "fencevol", .is_incoming = is_incoming};
 }
 
-// QEMU's programs fork only to become daemons, and the jobs of fio never reconnect.
-bool may_be_intermediary(std::span<const std::string> arguments, bool is_forked) {
+// `qemu-img convert` reports success without a flush.
+bool needs_write_through(std::span<const std::string> arguments, bool is_recognizable) {
   const std::string program = get_program_name(arguments);
-  if (is_vm_program(program) || program.starts_with("qemu-") || program == "fio") {
-    return false;
+  if (is_block_server(arguments) ||
+      (program == "qemu-img" && std::ranges::any_of(arguments, is_copy_command))) {
+    return true;
   }
-  // sshd replaces its arguments by a description of the session.
-  const bool is_ssh_server = !arguments.empty() && arguments[0].starts_with("sshd");
-  return is_forked || is_ssh_server || std::ranges::count(intermediary_programs, program) != 0;
+  return !is_recognizable && !is_direct_tool(program);
 }
 
-bool is_block_server(std::span<const std::string> arguments) {
+bool is_direct_client(std::span<const std::string> arguments) {
   const std::string program = get_program_name(arguments);
-  return program == "nbdkit" || program == "qemu-nbd" || is_storage_daemon(arguments);
+  return is_vm_program(program) || program == "qemu-io" || program == "qemu-img" ||
+         is_direct_tool(program);
 }
 
 bool is_storage_daemon(std::span<const std::string> arguments) {

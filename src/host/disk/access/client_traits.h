@@ -25,12 +25,12 @@ struct ClientTraits {
 };
 
 ClientTraits classify_client(std::span<const std::string> arguments);
-// Whether the process may act for a client that reconnects through another process. `is_forked` is
-// that of Runtime::is_process_forked().
-bool may_be_intermediary(std::span<const std::string> arguments, bool is_forked);
-// Whether the program exports the disk to a VM, whose flush can arrive through another process
-// after a migration or a restart.
-bool is_block_server(std::span<const std::string> arguments);
+// P7: whether each write must be committed before its reply, because the client's flush could
+// succeed after that write's loss. With `is_recognizable`, the client presents a token at each
+// reconnect, or is a library handle, which never reconnects.
+bool needs_write_through(std::span<const std::string> arguments, bool is_recognizable);
+// Whether the program is known not to act for another process.
+bool is_direct_client(std::span<const std::string> arguments);
 bool is_storage_daemon(std::span<const std::string> arguments);
 // Whether the program reconnects without telling its user, and has no use for two hosts at once.
 bool may_reconnect_silently(std::span<const std::string> arguments);
