@@ -21,3 +21,9 @@ A tester (a model) showed orphans without the tag that still write the disk of t
 ## Since [plain export names](../plain-export-names.md) were restricted
 
 **Closed for lock tokens** (`tests/cluster/test_lock_tokens.py`). The open case remains for plain names.
+
+## Since [a lost lock refuses plain writes](../lock-protection.md)
+
+**Fixed.** While a holder has not closed a lost lock, its host refuses every write through a plain name, so no ancestry matters
+(`test_orphan_does_not_write_another_disk_under_a_lost_lock`, `test_lost_lock_refuses_plain_writes_of_any_process_but_no_token`). Unrelated plain writers fail for that time too.
+A write after the holder's close is [K1121](K1121-write-after-the-holders-close.md).

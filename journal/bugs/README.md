@@ -440,3 +440,6 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K984](K984-deletions-exceed-the-host-memory.md): Concurrent snapshot deletions exceeded the host's memory
 - [K938](K938-unread-reply-of-an-unknown-proxy.md): Behind an unlisted proxy, an attachment repeats a write over a newer one
 - [K1120](K1120-displaced-client-looks-new.md): A displaced client behind an unknown proxy writes again
+- [K937](K937-write-after-the-next-grant.md): A write lands after the lock's next grant
+- [K963](K963-forged-marker.md): A forged marker locks other clients out
+- [K1121](K1121-write-after-the-holders-close.md): A process without the token writes after its lock's holder has closed

@@ -205,10 +205,9 @@ While the monitors grant a far shorter lease than the host's setting, the margin
   becomes readable, and every call on the handle returns `FENCEVOL_ERROR_LOCK_LOST`.
   If the process was itself paused until that time with a call running, or for over 1 s, the library first waits up to 1 s for a current promise.
 - Writes to the volume through the holder's host never land after the next grant, even if the
-  application ignores the loss. Without a token, the host cannot attribute two kinds of write to the holder: those that a
-  live client has running on another disk at an unlock or close, and those that a process other than the
-  holder and its descendants sends after a restart or fence. A process whose parent has exited remains a descendant in two cases, while the holder has held some lock ever since:
-  for a connection that it had opened before, under the lock, and for the lock's own disk if it was started under the lock ([K311](../../docs/known-issues.md)).
+  application ignores the loss. [lock-protection](../lock-protection.md) has the rules for its other connections and its descendants.
+  A process whose parent has exited remains a descendant in two cases, while the holder has held some lock ever since:
+  for a connection that it had opened before, and for the lock's own disk if it was started under the lock.
   For the second, the holder must be in the host's PID namespace, and the process must keep its inherited soft `RLIMIT_LOCKS`. The library sets that limit, which Linux does not enforce, while it holds a lock.
   The margin matters for other effects. A process that is itself
   paused can overrun it, so call `fencevol_check_locks` just before such an effect.

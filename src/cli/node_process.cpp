@@ -20,8 +20,8 @@
 #include "cluster/node.h"
 #include "runtime/file/mapped_region.h"
 #include "runtime/file/system_files.h"
+#include "runtime/marker_directory.h"
 #include "runtime/pair_context.h"
-#include "runtime/process.h"
 #include "runtime/service_manager.h"
 #include "runtime/system_runtime.h"
 #include "target/claim_file.h"
@@ -156,7 +156,7 @@ std::unique_ptr<Node> start_node(NodeRole role, const NodeContext& context) {
   }
   return role == NodeRole::target
              ? start_target_node(context)
-             : start_host_node(context, read_holder_markers, &region_functions);
+             : start_host_node(context, open_holder_markers, &region_functions);
 }
 
 Status run_until_stopped(const ClusterConfig& cluster, NodeReference node,

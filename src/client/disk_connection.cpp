@@ -82,6 +82,7 @@ uint64_t DiskConnection::run_request(nbd::RequestHeader header, ByteView payload
 
 uint64_t DiskConnection::acquire_lock(uint64_t offset, uint64_t length, uint16_t flags,
                                       TimePoint deadline) {
+  marker_.check_directory();
   Guard guard(mutex_);
   start_watch_thread();
   nbd::RequestHeader header{
@@ -110,6 +111,12 @@ uint64_t DiskConnection::acquire_lock(uint64_t offset, uint64_t length, uint16_t
   }
   held_locks_.insert(header.cookie);
   marker_.add_lock(header.cookie);
+  // A host looks for markers when it takes a lock and when it starts, so this one must precede
+  // both.
+  if (socket_.wait_for_events(POLLRDHUP, {})) {
+    record_failure({FENCEVOL_ERROR_CONNECTION, "the host has stopped, crashed or been fenced"});
+    throw Failure(*failure_);
+  }
   return header.cookie;
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/holder_marker.h"
 #include "base/process_tag.h"
+#include "client/failure.h"
 
 namespace fencevol::client {
 namespace {
@@ -44,11 +45,23 @@ uint64_t update_holder_tag(int difference) {
 MarkerPublisher::MarkerPublisher(const std::string& socket_path, std::string disk_name,
                                  std::optional<uint64_t> offset)
     : disk_name_(std::move(disk_name)) {
-  std::error_code error;
-  const std::filesystem::path path = std::filesystem::canonical(socket_path, error);
-  if (offset && !error) {
-    offset_ = static_cast<off_t>(*offset);
+  if (!offset) {
+    return;
+  }
+  offset_ = static_cast<off_t>(*offset);
+  const std::filesystem::path path = std::filesystem::canonical(socket_path, directory_error_);
+  if (!directory_error_) {
     directory_descriptor_ = ::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    directory_error_.assign(directory_descriptor_ < 0 ? errno : 0, std::generic_category());
+  }
+}
+
+void MarkerPublisher::check_directory() const {
+  if (directory_error_) {
+    throw Failure(FENCEVOL_ERROR_SYSTEM,
+                  "a lock needs read access to the directory of the host's socket, which could not "
+                  "be opened: " +
+                      directory_error_.message());
   }
 }
 

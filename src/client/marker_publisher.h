@@ -7,10 +7,11 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <system_error>
 
 namespace fencevol::client {
 
-// It sets no marker without an `offset`, or if it cannot read the socket's directory.
+// It sets no marker without an `offset`.
 class MarkerPublisher {
  public:
   MarkerPublisher(const std::string& socket_path, std::string disk_name,
@@ -19,6 +20,8 @@ class MarkerPublisher {
   MarkerPublisher& operator=(const MarkerPublisher&) = delete;
   ~MarkerPublisher();
 
+  // Throws a Failure if the socket's directory could not be opened. Call it before a lock request.
+  void check_directory() const;
   // A marker without a lock means a loss, so call the first after the grant, and the second before
   // the unlock request.
   void add_lock(uint64_t id);
@@ -30,6 +33,7 @@ class MarkerPublisher {
 
   const std::string disk_name_;
   int directory_descriptor_ = -1;
+  std::error_code directory_error_;
   off_t offset_ = 0;
   off_t disk_offset_ = 0;
   pid_t holder_pid_ = 0;  // 0 without markers.

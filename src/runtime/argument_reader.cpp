@@ -14,7 +14,7 @@ constexpr Duration result_lifetime = 100ms;
 
 }  // namespace
 
-std::optional<std::vector<std::string>> ArgumentReader::poll_arguments(
+std::optional<Result<std::vector<std::string>>> ArgumentReader::poll_arguments(
     const ProcessIdentity& process) {
   const std::scoped_lock lock(mutex_);
   const auto now = std::chrono::steady_clock::now();
@@ -27,7 +27,7 @@ std::optional<std::vector<std::string>> ArgumentReader::poll_arguments(
                 [now](const auto& entry) { return entry.second.expiry.value_or(now) < now; });
   Duration wait_time{};
   if (!reads_.contains(process)) {
-    std::packaged_task<std::vector<std::string>()> task(
+    std::packaged_task<Result<std::vector<std::string>>()> task(
         [process] { return read_process_arguments(process); });
     const Read read{task.get_future()};
     try {

@@ -14,11 +14,11 @@ namespace fencevol {
 class ArgumentReader {
  public:
   // As Runtime::poll_process_arguments().
-  std::optional<std::vector<std::string>> poll_arguments(const ProcessIdentity& process);
+  std::optional<Result<std::vector<std::string>>> poll_arguments(const ProcessIdentity& process);
 
  private:
   struct Read {
-    std::shared_future<std::vector<std::string>> arguments;
+    std::shared_future<Result<std::vector<std::string>>> arguments;
     std::optional<std::chrono::steady_clock::time_point> expiry;  // Set once it has completed.
   };
 

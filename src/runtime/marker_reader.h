@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -16,9 +18,23 @@ inline uint64_t compute_marker_offset(const std::string& socket_path,
   return hash_marker_key(key);
 }
 
-// read_holder_markers(), or null if the client processes are simulated.
-using MarkerReader = std::vector<ProcessIdentity> (*)(const std::string& socket_path,
-                                                      const ProcessIdentity& process,
-                                                      const std::string& disk_name);
+// The markers of one host's socket.
+class HolderMarkers {
+ public:
+  virtual ~HolderMarkers() = default;
+
+  // Fails if a user who cannot use the socket could set or hide a marker.
+  virtual Status check_permissions() const = 0;
+  // Also true if that is unknown.
+  virtual bool has_marker(const ProcessIdentity& process) const = 0;
+  virtual Result<std::vector<ProcessIdentity>> list_marked_processes() const = 0;
+  // Returns each holder of a lock of `disk_name` whose current tag one of `processes` has
+  // inherited.
+  virtual Result<std::vector<ProcessIdentity>> list_inherited_holders(
+      std::span<const ProcessIdentity> processes, const std::string& disk_name) const = 0;
+};
+
+// open_holder_markers(), or null if the client processes are simulated.
+using MarkerReader = Result<std::unique_ptr<HolderMarkers>> (*)(const std::string& socket_path);
 
 }  // namespace fencevol

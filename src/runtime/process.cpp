@@ -8,13 +8,12 @@
 #include <csignal>
 #include <filesystem>
 #include <iterator>
+#include <optional>
 #include <set>
 #include <sstream>
 
-#include "base/holder_marker.h"
 #include "base/posix.h"
 #include "base/process_tag.h"
-#include "runtime/marker_reader.h"
 
 namespace fencevol {
 namespace {
@@ -27,6 +26,8 @@ constexpr size_t thread_count_index = 17;
 constexpr size_t start_time_index = 19;
 
 constexpr uint32_t exiting_flag = 0x4;  // The kernel's PF_EXITING.
+
+constexpr size_t max_walk_attempt_count = 16;
 
 // A command line can have millions of arguments, which each open would copy on the event loop.
 constexpr size_t max_operand_count = 256;
@@ -74,14 +75,6 @@ bool are_all_threads_exiting(uint32_t pid) {
   return !error;
 }
 
-// A `length` of 0 covers all offsets from `offset`.
-bool has_marker(const FileDescriptor& directory, off_t offset, off_t length) {
-  auto lock = make_marker_lock(F_WRLCK, offset);
-  lock.l_len = length;
-  return ::fcntl(directory.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK &&
-         lock.l_len == 1;
-}
-
 // Returns the consecutive decimal numbers that follow `label` in `text`.
 std::vector<uint64_t> parse_numbers(const std::string& text, std::string_view label) {
   const size_t position = text.find(label);
@@ -92,11 +85,66 @@ std::vector<uint64_t> parse_numbers(const std::string& text, std::string_view la
   return {std::istream_iterator<uint64_t>(stream), std::istream_iterator<uint64_t>()};
 }
 
-// `label` names a limit in /proc/PID/limits. Returns 0 if it is unlimited or cannot be read.
-uint64_t read_process_tag(uint32_t pid, std::string_view label) {
-  const std::vector<uint64_t> limits =
-      parse_numbers(read_text_file(fmt::format("/proc/{}/limits", pid)).value_or(""), label);
-  return limits.empty() ? 0 : limits.front();
+// Returns an empty text only if the process does not exist.
+Result<std::string> read_process_file(uint32_t pid, std::string_view name) {
+  Result<std::string> text = read_text_file(fmt::format("/proc/{}/{}", pid, name));
+  if (text) {
+    return text;
+  }
+  if (pid == 0 || (::kill(static_cast<pid_t>(pid), 0) != 0 && errno == ESRCH)) {
+    return "";
+  }
+  return make_error(ErrorCode::io_error, "{}", text.error().message);
+}
+
+struct ProcessStatus {
+  ProcessIdentity identity;
+  uint32_t parent_pid = 0;
+};
+
+// Fails as read_process_identity().
+Result<ProcessStatus> read_process_status(uint32_t pid) {
+  const Result<std::string> text = read_process_file(pid, "stat");
+  if (!text) {
+    return forward_error(text);
+  }
+  if (text->empty()) {
+    return make_error(ErrorCode::not_found, "process {} does not exist", pid);
+  }
+  const std::vector<std::string> fields = split_stat_fields(*text);
+  ProcessStatus status{.identity = {.pid = pid}};
+  if (fields.size() <= start_time_index ||
+      !absl::SimpleAtoi(fields[start_time_index], &status.identity.start_time) ||
+      !absl::SimpleAtoi(fields[parent_index], &status.parent_pid)) {
+    return make_error(ErrorCode::io_error, "/proc/{}/stat has an unknown format", pid);
+  }
+  // The main thread is a zombie while other threads still run.
+  if (fields[state_index] == "Z" && fields[thread_count_index] == "1") {
+    return make_error(ErrorCode::not_found, "process {} has exited", pid);
+  }
+  return status;
+}
+
+// Returns the pid of the command whose process group includes `pid`, if that is pid 1 of a PID
+// namespace, and otherwise 0. Returns nothing if `pid` is in this process's namespace.
+// NSpid and NSpgid have one number for each PID namespace, starting with that of this process.
+Result<std::optional<uint32_t>> read_namespace_command_pid(uint32_t pid) {
+  const Result<std::string> status = read_process_file(pid, "status");
+  if (!status) {
+    return forward_error(status);
+  }
+  const std::vector<uint64_t> pids = parse_numbers(*status, "\nNSpid:");
+  if (pids.size() == 1) {
+    return std::nullopt;
+  }
+  if (pids.empty() || pids.back() != 1) {
+    return 0;
+  }
+  const std::vector<uint64_t> groups = parse_numbers(*status, "\nNSpgid:");
+  return read_process_tag(pid, "Max resident set").map([&](uint64_t tag) {
+    const bool has_tag = std::ranges::count(groups, tag, make_command_tag) != 0;
+    return std::optional<uint32_t>(has_tag ? groups.front() : 0);
+  });
 }
 
 }  // namespace
@@ -106,34 +154,43 @@ Result<std::string> read_boot_id() {
 }
 
 Result<ProcessIdentity> read_process_identity(uint32_t pid) {
-  const std::string path = fmt::format("/proc/{}/stat", pid);
-  const Result<std::string> text = read_text_file(path);
-  if (!text) {
-    const bool exists = pid != 0 && (::kill(static_cast<pid_t>(pid), 0) == 0 || errno != ESRCH);
-    return make_error(exists ? ErrorCode::io_error : ErrorCode::not_found, "{}",
-                      text.error().message);
+  return read_process_status(pid).map(&ProcessStatus::identity);
+}
+
+// The exit of an ancestor gives its child another parent, so the walk then starts again.
+Result<std::vector<ProcessIdentity>> read_ancestors(const ProcessIdentity& process,
+                                                    size_t max_count) {
+  for (size_t attempt_count = 0; attempt_count < max_walk_attempt_count; ++attempt_count) {
+    std::vector<ProcessIdentity> ancestors;
+    Result<ProcessStatus> status = read_process_status(process.pid);
+    if (status ? status->identity != process : status.error().code == ErrorCode::not_found) {
+      return ancestors;
+    }
+    for (uint64_t max_start_time = process.start_time;
+         status && status->identity.start_time <= max_start_time;) {
+      if (status->identity != process) {
+        ancestors.push_back(status->identity);
+      }
+      if (status->parent_pid == 0 || ancestors.size() == max_count) {
+        return ancestors;
+      }
+      max_start_time = status->identity.start_time;
+      status = read_process_status(status->parent_pid);
+    }
+    if (!status && status.error().code != ErrorCode::not_found) {
+      return forward_error(status);
+    }
   }
-  const std::vector<std::string> fields = split_stat_fields(*text);
-  ProcessIdentity process{.pid = pid};
-  if (fields.size() <= start_time_index ||
-      !absl::SimpleAtoi(fields[start_time_index], &process.start_time)) {
-    return make_error(ErrorCode::io_error, "{} has an unknown format", path);
-  }
-  // The main thread is a zombie while other threads still run.
-  if (fields[state_index] == "Z" && fields[thread_count_index] == "1") {
-    return make_error(ErrorCode::not_found, "process {} has exited", pid);
-  }
-  return process;
+  return make_error(ErrorCode::io_error, "the ancestors of process {} keep changing", process.pid);
 }
 
 Result<ProcessIdentity> read_parent_process(const ProcessIdentity& process) {
-  const std::vector<std::string> fields = read_stat_fields(process.pid);
-  uint32_t parent_pid = 0;
-  if (fields.size() <= parent_index || !absl::SimpleAtoi(fields[parent_index], &parent_pid) ||
-      !is_process_running(process)) {
-    return make_error(ErrorCode::not_found, "cannot find the parent of process {}", process.pid);
-  }
-  return read_process_identity(parent_pid);
+  return read_ancestors(process, 1).and_then([&](const auto& ancestors) -> Result<ProcessIdentity> {
+    if (ancestors.empty()) {
+      return make_error(ErrorCode::not_found, "cannot find the parent of process {}", process.pid);
+    }
+    return ancestors.front();
+  });
 }
 
 // SIGKILL stays among the signals of the thread group until the process is reaped. Another fatal
@@ -146,62 +203,35 @@ bool has_pending_kill(const ProcessIdentity& process) {
          is_process_running(process);
 }
 
-// NSpid and NSpgid have one number for each PID namespace, starting with that of this process.
-std::vector<ProcessIdentity> read_namespace_commands(const ProcessIdentity& process) {
+Result<std::vector<ProcessIdentity>> read_namespace_commands(const ProcessIdentity& process) {
   std::vector<ProcessIdentity> commands;
-  for (Result<ProcessIdentity> current = process; current;
-       current = read_parent_process(*current)) {
-    const std::string status =
-        read_text_file(fmt::format("/proc/{}/status", current->pid)).value_or("");
-    const std::vector<uint64_t> pids = parse_numbers(status, "\nNSpid:");
-    if (pids.size() <= 1) {
+  Result<std::optional<uint32_t>> pid = read_namespace_command_pid(process.pid);
+  const Result<std::vector<ProcessIdentity>> ancestors =
+      pid && *pid ? read_ancestors(process) : std::vector<ProcessIdentity>{};
+  if (!ancestors) {
+    return forward_error(ancestors);
+  }
+  for (auto next = ancestors->begin(); pid && *pid;) {
+    if (**pid != 0) {
+      const Result<ProcessIdentity> command = read_process_identity(**pid);
+      if (!command && command.error().code != ErrorCode::not_found) {
+        return forward_error(command);
+      }
+      commands.push_back(command.value_or(ProcessIdentity{.pid = **pid}));
+    }
+    if (next == ancestors->end()) {
       break;
     }
-    if (pids.back() != 1) {
-      continue;
-    }
-    const std::vector<uint64_t> groups = parse_numbers(status, "\nNSpgid:");
-    const uint64_t tag = read_process_tag(current->pid, "Max resident set");
-    if (std::ranges::count(groups, tag, make_command_tag) == 0) {
-      continue;
-    }
-    const auto pid = static_cast<uint32_t>(groups.front());
-    if (const Result<ProcessIdentity> command = read_process_identity(pid);
-        command || command.error().code == ErrorCode::not_found) {
-      commands.push_back(command.value_or(ProcessIdentity{.pid = pid}));
-    }
+    pid = read_namespace_command_pid(next++->pid);
   }
-  return commands;
+  return pid.map([&](const auto&) { return commands; });
 }
 
-std::vector<ProcessIdentity> read_holder_markers(const std::string& socket_path,
-                                                 const ProcessIdentity& process,
-                                                 const std::string& disk_name) {
-  std::error_code error;
-  const std::filesystem::path path = std::filesystem::canonical(socket_path, error);
-  const Result<FileDescriptor> directory =
-      open_descriptor(path.parent_path(), O_RDONLY | O_DIRECTORY);
-  if (!directory || !has_marker(*directory, 0, 0)) {
-    return {};
-  }
-  const auto compute_offset = [&](const ProcessIdentity& holder) {
-    return static_cast<off_t>(compute_marker_offset(socket_path, holder));
-  };
-  std::vector<ProcessIdentity> holders;
-  for (Result<ProcessIdentity> current = process; current;
-       current = read_parent_process(*current)) {
-    if (has_marker(*directory, compute_offset(*current), 1)) {
-      holders.push_back(*current);
-    }
-    const uint64_t tag = read_process_tag(current->pid, "Max file locks");
-    if (const Result<ProcessIdentity> holder = read_process_identity(get_holder_pid(tag));
-        holder &&
-        has_marker(*directory, compute_disk_marker_offset(compute_offset(*holder), tag, disk_name),
-                   1)) {
-      holders.push_back(*holder);
-    }
-  }
-  return holders;
+Result<uint64_t> read_process_tag(uint32_t pid, std::string_view label) {
+  return read_process_file(pid, "limits").map([label](const std::string& text) {
+    const std::vector<uint64_t> limits = parse_numbers(text, label);
+    return limits.empty() ? 0 : limits.front();
+  });
 }
 
 bool is_process_running(const ProcessIdentity& process) {
@@ -209,17 +239,20 @@ bool is_process_running(const ProcessIdentity& process) {
   return current ? *current == process : current.error().code != ErrorCode::not_found;
 }
 
-std::vector<std::string> read_process_arguments(const ProcessIdentity& process) {
-  const Result<std::string> text = read_text_file(fmt::format("/proc/{}/cmdline", process.pid));
-  // Tested after the read, because another process may have taken the pid.
-  if (!text || !is_process_running(process)) {
-    return {};
-  }
+Result<std::vector<std::string>> read_process_arguments(const ProcessIdentity& process) {
+  const Result<std::string> text = read_process_file(process.pid, "cmdline");
   std::vector<std::string> arguments;
+  // Tested after the read, because another process may have taken the pid.
+  if (!is_process_running(process)) {
+    return arguments;
+  }
+  if (!text) {
+    return forward_error(text);
+  }
   std::set<std::string> seen_options;
   const absl::string_view command_line(text->data(), text->find_last_not_of('\0') + 1);
   if (command_line.empty()) {
-    return {};
+    return arguments;
   }
   // A group ends with the first argument that has no leading dash. No option's value lies in the
   // next group, so the omission of a whole group turns no option into a value, or the reverse.

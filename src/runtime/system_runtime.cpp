@@ -189,24 +189,26 @@ class UringRuntime final : public SystemRuntime {
   ProcessIdentity get_process_identity() const override { return identity_; }
   BootId get_boot_id() const override { return boot_id_; }
 
-  std::vector<std::string> get_process_arguments(const ProcessIdentity& process) const override {
+  Result<std::vector<std::string>> get_process_arguments(
+      const ProcessIdentity& process) const override {
     return read_process_arguments(process);
   }
 
-  std::optional<std::vector<std::string>> poll_process_arguments(
+  std::optional<Result<std::vector<std::string>>> poll_process_arguments(
       const ProcessIdentity& process) override {
     return argument_reader_.poll_arguments(process);
   }
 
-  Result<ProcessIdentity> get_parent_process(const ProcessIdentity& process) const override {
-    return read_parent_process(process);
+  Result<std::vector<ProcessIdentity>> list_ancestors(
+      const ProcessIdentity& process) const override {
+    return read_ancestors(process);
   }
 
   bool is_process_killed(const ProcessIdentity& process) const override {
     return has_pending_kill(process);
   }
 
-  std::vector<ProcessIdentity> list_namespace_commands(
+  Result<std::vector<ProcessIdentity>> list_namespace_commands(
       const ProcessIdentity& process) const override {
     return read_namespace_commands(process);
   }

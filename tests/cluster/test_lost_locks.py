@@ -161,7 +161,7 @@ def run_orphan_across_restart(cluster, is_orphan_at_open, is_same_disk=True, is_
                 next_writer.write_bytes(0, b"next")
                 output = shell.communicate()[0]
                 is_replaced = next_writer.read_bytes(0, 4) != b"next"
-    assert is_replaced or output.startswith(b"STALE")
+    assert is_replaced or output.startswith(b"STALE") or b"has lost a lock" in output
     return is_replaced
 
 
@@ -174,12 +174,17 @@ def test_orphan_does_not_reconnect_to_the_disk_of_a_lost_lock(cluster, is_closed
     assert not run_orphan_across_restart(cluster, is_orphan_at_open=True, is_closed=is_closed)
 
 
+def test_orphan_does_not_write_another_disk_under_a_lost_lock(cluster):
+    """K311."""
+    assert not run_orphan_across_restart(cluster, is_orphan_at_open=True, is_same_disk=False)
+
+
 @pytest.mark.parametrize("situation", ["same_lock", "later_lock", "other_disk"])
 def test_first_open_of_an_orphan_is_refused_only_for_the_lost_lock_of_its_start(cluster, situation):
     host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
     lock_disk = cluster.create_disk() if situation == "other_disk" else disk
     command = ["setsid", "--fork", "sh", "-c", 'read line; "$@"; exit', "sh"]
-    command += ["qemu-io", "-f", "raw", "-c", "write 0 512", host.get_uri(disk)]
+    command += ["qemu-io", "-f", "raw", "-c", "read 0 512", host.get_uri(disk)]
     with Disk(host, lock_disk) as holder:
         lock = holder.acquire_lock(0, 512)
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent:
@@ -190,7 +195,7 @@ def test_first_open_of_an_orphan_is_refused_only_for_the_lost_lock_of_its_start(
             host.kill_process()
             host.start_process()
             output = parent.communicate()[0]
-    assert output.startswith(b"wrote") == (situation != "same_lock")
+    assert output.startswith(b"read") == (situation != "same_lock")
 
 
 @pytest.mark.parametrize("has_kept_lock", [False, True])
@@ -211,6 +216,7 @@ def test_later_lock_affects_an_orphan_only_if_the_first_is_kept(cluster, has_kep
                 holder.release_lock(lock)
             holder.acquire_lock(512, 512)
             host.restart_process()
+            holder.close_handle()
             output = shell.communicate()[0]
     assert output.startswith(b"STALE") if has_kept_lock else output == b""
     with Disk(cluster.hosts[1], disk) as reader:

@@ -33,10 +33,10 @@ def test_unlock_does_not_wait_for_an_unrelated_atomic_operation(unstarted_cluste
     report_bug_if(is_blocked, "the unlock waited for the atomic operation on another disk")
 
 
-@expect_bug("K311")
-def test_orphan_of_a_former_holder_does_not_write_after_the_next_grant(unstarted_cluster):
+@expect_bug("K1121")
+def test_orphan_does_not_write_after_the_former_holder_has_closed(unstarted_cluster):
     unstarted_cluster.start_cluster()
     is_replaced = run_orphan_across_restart(
-        unstarted_cluster, is_orphan_at_open=True, is_same_disk=False
+        unstarted_cluster, is_orphan_at_open=True, is_same_disk=False, is_closed=True
     )
     report_bug_if(is_replaced, "the orphan's write has landed")

@@ -32,7 +32,9 @@ bool ApplicationSession::can_start_request(size_t payload_size) {
          socket_.can_charge(operation_overhead + payload_size);
 }
 
-void ApplicationSession::start_request(const RequestHeader& header, ByteView payload) {
+void ApplicationSession::start_request(const RequestHeader& header, ByteView payload,
+                                       uint64_t input_position, const Status& write_permission) {
+  input_position_ = input_position;
   const uint64_t cookie = header.cookie;
   Result<ApplicationCommand> command =
       disk_ == nullptr ? make_stale_error()
@@ -46,7 +48,7 @@ void ApplicationSession::start_request(const RequestHeader& header, ByteView pay
                                    return send_lock_token(cookie, request.lock_cookie);
                                  },
                                  [&](AtomicCommand& atomic) {
-                                   return control_.check_lock_pair().map([&] {
+                                   return write_permission.map([&] {
                                      start_atomic(cookie, std::move(atomic), payload.size());
                                    });
                                  }},
@@ -57,8 +59,10 @@ void ApplicationSession::start_request(const RequestHeader& header, ByteView pay
   }
 }
 
-bool ApplicationSession::has_running_atomic() const {
-  return std::ranges::any_of(operations_, [](const auto& entry) { return entry.second.is_atomic; });
+bool ApplicationSession::has_running_atomic(uint64_t input_end) const {
+  return std::ranges::any_of(operations_, [input_end](const auto& entry) {
+    return entry.second.is_atomic && entry.second.input_position < input_end;
+  });
 }
 
 void ApplicationSession::stop_requests() {
@@ -122,7 +126,9 @@ Status ApplicationSession::start_lock(uint64_t cookie, const LockCommand& comman
     return make_error(ErrorCode::busy, "the connection holds or waits for the maximum of {} locks",
                       limits_.max_locks_per_connection);
   }
-  control_.on_lock_request();
+  if (Status status = control_.prepare_lock_request(); !status) {
+    return status;
+  }
   locks_[cookie].id =
       disk_->acquire_lock(command.lock, command.wait,
                           [this, cookie](bool is_granted) { finish_lock(cookie, is_granted); });
@@ -161,6 +167,7 @@ Status ApplicationSession::start_unlock(uint64_t cookie, uint64_t lock_cookie) {
     return {};
   }
   lock.state = LockState::releasing;
+  control_.prepare_lock_release();
   releases_.spawn(release_lock(lock), [this, number, lock_cookie](const Status& status) {
     locks_.erase(lock_cookie);
     --held_count_;
@@ -203,7 +210,7 @@ void ApplicationSession::start_atomic(uint64_t cookie, AtomicCommand command, si
 uint64_t ApplicationSession::start_operation(uint64_t cookie, size_t payload_size, bool is_atomic) {
   const size_t memory = operation_overhead + payload_size;
   socket_.charge_memory(memory);
-  operations_[next_operation_number_] = {cookie, memory, is_atomic};
+  operations_[next_operation_number_] = {cookie, memory, is_atomic, input_position_};
   return next_operation_number_++;
 }
 

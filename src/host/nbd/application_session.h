@@ -22,11 +22,15 @@ class ApplicationSession {
 
   // If it is false, the connection makes progress when that may have changed.
   bool can_start_request(size_t payload_size);
-  void start_request(const RequestHeader& header, ByteView payload);
+  // `input_position` is that of the header in the connection's input. An atomic operation fails
+  // with an error of `write_permission`.
+  void start_request(const RequestHeader& header, ByteView payload, uint64_t input_position,
+                     const Status& write_permission);
   // No atomic operation or unlock is in progress.
   bool holds_locks() const { return held_count_ > 0; }
   bool is_idle() const { return operations_.empty(); }
-  bool has_running_atomic() const;
+  // Considers only the requests that start before `input_end`.
+  bool has_running_atomic(uint64_t input_end = UINT64_MAX) const;
 
   // Cancels the waiting locks and makes no further promise. DiskHandle::close() releases the rest.
   void stop_requests();
@@ -53,6 +57,7 @@ class ApplicationSession {
     uint64_t cookie = 0;
     size_t charged_memory = 0;
     bool is_atomic = false;
+    uint64_t input_position = 0;
   };
 
   Status start_lock(uint64_t cookie, const LockCommand& command);
@@ -79,6 +84,7 @@ class ApplicationSession {
   size_t held_count_ = 0;           // Includes the locks that are being released.
   std::map<uint64_t, PendingOperation> operations_;
   uint64_t next_operation_number_ = 0;
+  uint64_t input_position_ = 0;              // Of the last request.
   std::optional<Duration> longest_renewal_;  // The time that a just renewed lease had left.
   TimePoint promise_end_;
   size_t promise_queue_size_ = 0;  // The queued output after the last promise.

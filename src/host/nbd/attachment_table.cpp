@@ -90,6 +90,12 @@ void AttachmentTable::record_lock_use(const AttachmentKey& key, bool may_run_und
   }
 }
 
+void AttachmentTable::forbid_resume(const AttachmentKey& key) {
+  if (const EntryPointer entry = find_entry(key)) {
+    entry->has_lost_lock = true;
+  }
+}
+
 bool AttachmentTable::is_suspended(const AttachmentKey& key) const {
   const auto record = records_.find(key);
   return record != records_.end() && record->second.state == ClientState::suspended;
@@ -149,6 +155,9 @@ void AttachmentTable::save_record(const Entry& entry, ClientState state) {
   record.state = is_stale ? ClientState::stale : state;
   record.position = position;
   record.is_write_through = entry.attachment->get_info().is_write_through;
+  if (entry.has_lost_lock && !is_stale) {
+    record.mark_stale("its host was stopped while its client ran under an application lock");
+  }
   committer_.schedule_commit();
 }
 

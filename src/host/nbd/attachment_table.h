@@ -35,6 +35,8 @@ class AttachmentTable {
   void revoke_suspended_attachments();
   // Saves SavedAttachment::may_run_under_lock before it returns.
   void record_lock_use(const AttachmentKey& key, bool may_run_under_lock);
+  // For a clean stop that takes a lock from the client, or from one of its ancestors.
+  void forbid_resume(const AttachmentKey& key);
   bool is_suspended(const AttachmentKey& key) const;
 
   // These five fail if the epoch ends, and continue if they are cancelled. An attach consists of
@@ -108,6 +110,7 @@ class AttachmentTable {
     bool is_locked = false;  // An operation is running.
     bool is_moving = false;
     bool is_removed = false;
+    bool has_lost_lock = false;
     bool needs_commit = false;            // The volume may still have its reservation.
     std::vector<Connection> connections;  // Only a reader has several.
   };

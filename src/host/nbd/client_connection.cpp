@@ -1,12 +1,9 @@
 #include "host/nbd/client_connection.h"
 
-#include <ranges>
-
 #include "base/check.h"
 #include "base/counters.h"
 #include "base/log.h"
 #include "host/nbd/message_text.h"
-#include "runtime/marker_reader.h"
 
 namespace fencevol::nbd {
 namespace {
@@ -71,18 +68,6 @@ std::string_view ClientConnection::find_resumption_obstacle(const LockHolders& h
   return has_lost_write ? "it had unsaved writes" : "";
 }
 
-bool ClientConnection::is_under_lock(const LockHolders& holders) const {
-  const auto is_holder = [&](const ProcessIdentity& process) { return holders.contains(process); };
-  return !holders.empty() && (std::ranges::any_of(holders_at_open_, is_holder) ||
-                              pair_->get_registry().is_under_lock(session_->get_client(), holders));
-}
-
-void ClientConnection::record_lock_use(const LockHolders& users) {
-  if (session_->get_attachment() != nullptr && is_under_lock(users)) {
-    session_->record_lock_use(true);
-  }
-}
-
 // The requests that arrive now get no reply, and may never commit. At a fence, their dirty data
 // must not hide that the acknowledged writes are committed.
 void ClientConnection::commit_if_lease_lapsed() {
@@ -102,6 +87,7 @@ Task<> ClientConnection::commit_acknowledged_writes() {
 void ClientConnection::on_epoch_end() {
   // Its disk may have moved, which only a reconnect finds out.
   const bool is_moving = is_paused_ && transmission_->is_idle();
+  end_held_locks();
   close_task_.cancel_all();
   commit_task_.cancel_all();
   if (is_moving || session_->is_attachment_suspended()) {
@@ -143,21 +129,6 @@ void ClientConnection::close_if_attached(const AttachmentKey& key) {
   if (transmission_ && session_->get_attachment() != nullptr &&
       session_->get_attachment_key() == key) {
     start_close();
-  }
-}
-
-void ClientConnection::add_lock_holder(LockHolders& holders) const {
-  if (const DiskHandle* disk = session_->get_handle();
-      disk != nullptr && transmission_ && transmission_->holds_locks()) {
-    holders.insert(session_->get_client());
-  }
-}
-
-void ClientConnection::forbid_resume_if_under_lock(const LockHolders& holders) {
-  if (const DiskHandle* disk = session_->get_handle();
-      disk != nullptr && transmission_ && is_under_lock(holders)) {
-    increment_counter<"nbd.stale_after_lost_lock">();
-    pair_->get_registry().forbid_resume(session_->get_client(), disk->get_info().id);
   }
 }
 
@@ -222,63 +193,6 @@ void ClientConnection::close_if_client_killed() {
   }
 }
 
-Status ClientConnection::check_lost_locks(const std::string& disk_name) {
-  if (client_pid_ == 0) {
-    return {};
-  }
-  return server_.check_lost_locks(session_->get_client(), disk_name)
-      .map([this](const LockHolders& holders) {
-        holders_at_open_ = holders;
-        server_.remembered_holders.insert(holders.begin(), holders.end());
-      });
-}
-
-void ClientConnection::on_lock_request() {
-  server_.forget_former_holder(*client_);
-  if (!lock_connection_entry_) {
-    lock_connection_entry_ = server_.lock_connections.emplace(*client_, this);
-    server_.record_lock_user(*client_);
-  }
-}
-
-const PairServer* ClientConnection::use_lock_token(std::optional<ClientToken> token) {
-  if (lock_token_) {
-    server_.lock_tokens.remove_user(*lock_token_, *this);
-  }
-  const PairServer* pair = token ? server_.lock_tokens.add_user(*token, *this) : nullptr;
-  lock_token_ = pair != nullptr ? token : std::nullopt;
-  return pair;
-}
-
-void ClientConnection::on_lock_token_revoked() {
-  has_timed_out_ |= !socket_.is_peer_closed();  // The promise of a nested lock is kept.
-  abort_connection();
-  if (!transmission_) {
-    use_lock_token(std::nullopt);  // The release does not wait for a handshake.
-  }
-}
-
-// The host's epoch in this pair can outlive the lock, so a write could land after the next grant.
-Status ClientConnection::check_lock_pair() {
-  const auto holds_foreign_lock = [this](const ProcessIdentity& process) {
-    const auto [begin, end] = server_.lock_connections.equal_range(process);
-    return std::any_of(begin, end, [this](const auto& entry) {
-      return entry.second->pair_ != pair_ && entry.second->transmission_->holds_locks();
-    });
-  };
-  if (holds_foreign_lock(*client_) || std::ranges::any_of(holders_at_open_, holds_foreign_lock)) {
-    return make_error(ErrorCode::unauthenticated,
-                      "process {} runs under a lock in another pair, which cannot protect disk "
-                      "'{}'; lock a disk of pair {} instead",
-                      client_pid_, session_->get_handle()->get_info().name, pair_->get_index());
-  }
-  return {};
-}
-
-uint64_t ClientConnection::get_marker_offset() const {
-  return client_pid_ == 0 ? 0 : compute_marker_offset(server_.socket_path, session_->get_client());
-}
-
 void ClientConnection::log_client_error(const Error& error) {
   if (!is_suspended_by_fence_) {
     log_warning("NBD client with pid {}: {}", client_pid_, make_printable(error.message));
@@ -324,10 +238,7 @@ void ClientConnection::enter_transmission_if_negotiated() {
       return has_exited_with_locks_;
     });
   }
-  if (session_->get_attachment() != nullptr) {
-    const auto users = std::views::keys(server_.lock_connections);
-    session_->record_lock_use(is_under_lock({users.begin(), users.end()}));
-  }
+  record_lock_use();
   handshake_.reset();
   report_reconnect();
   if (state_ == State::serving) {
@@ -416,6 +327,7 @@ Task<> ClientConnection::close_disk() {
   if (transmission_) {
     co_await transmission_->drain_lock_tokens();
   }
+  end_held_locks();
   const uint64_t disk_id = session_->get_handle()->get_info().id;
   const bool is_clean_stop = state_ == State::closing_for_clean_stop;
   if (transmission_ && !is_clean_stop && !transmission_->has_received_disconnect()) {

@@ -5,12 +5,12 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "host/nbd/client_registry.h"
 #include "host/nbd/client_socket.h"
 #include "host/nbd/disk_session.h"
 #include "host/nbd/handshake.h"
+#include "host/nbd/lock_protection.h"
 #include "host/nbd/pair_router.h"
 #include "host/nbd/transmission.h"
 
@@ -18,10 +18,13 @@ namespace fencevol::nbd {
 
 class ClientConnection;
 
-using LockHolders = std::set<ProcessIdentity>;
-
 // The state that all connections of one server share, whatever their pair.
 struct ServerState {
+  // Whether `process` holds a lock in a pair other than `ignored_pair`.
+  bool holds_lock(const ProcessIdentity& process, const PairServer* ignored_pair = nullptr) const;
+  // Fails the unread writes that a lost lock forbids, because they were sent under it.
+  void reject_writes_under_lost_lock();
+
   const NodeContext context;
   Limits limits;
 
@@ -33,15 +36,11 @@ struct ServerState {
   std::multimap<ProcessIdentity, const ClientConnection*> lock_connections;
   RequestPools pools;
   std::string socket_path;
-  // As ConnectionControl::check_lost_locks(). Returns the holders of read_holder_markers().
-  Function<Result<LockHolders>(const ProcessIdentity& client, const std::string& disk_name)>
-      check_lost_locks;
-  // Includes each connected process that a connection remembers as a holder at its open.
-  LockHolders remembered_holders;
-  // Makes every connection forget `process` as such a holder, unless it still holds a lock.
-  Function<void(const ProcessIdentity& process)> forget_former_holder;
-  // Calls ClientConnection::record_lock_use() for every connection.
-  Function<void(const ProcessIdentity& process)> record_lock_user;
+  // Calls its argument for every connection.
+  Function<void(Function<void(ClientConnection&)>)> visit_connections;
+  LostLockTable lost_locks{context,
+                           [this](const ProcessIdentity& process) { return holds_lock(process); },
+                           [this] { reject_writes_under_lost_lock(); }};
   // Once it is started, `holder_exits_finished` is notified when no exiting process has a lock on a
   // connection that still serves.
   std::unique_ptr<Timer> holder_exit_timer;
@@ -77,21 +76,24 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void shut_down();
   // Closes the connection, after the started requests, if it has the attachment `key` open.
   void close_if_attached(const AttachmentKey& key);
-  // A crash takes the locks of `users`, so a client that runs under one of them must not resume.
-  void record_lock_use(const LockHolders& users);
-  // Adds the client to `holders` if the connection holds a lock.
   bool is_serving() const { return state_ == State::serving; }
-  void add_lock_holder(LockHolders& holders) const;
-  // For a clean stop, which takes the locks of `holders`. A client in a holder's process,
-  // or in a descendant, could repeat its writes after the next grant, so it may not resume.
-  void forbid_resume_if_under_lock(const LockHolders& holders);
-  void forget_holder(const ProcessIdentity& holder) { holders_at_open_.erase(holder); }
   // As Server::has_unsuspended_client().
   bool has_unsuspended_client() const {
     return state_ == State::closing_for_clean_stop && session_->needs_suspension();
   }
   // As Server::abandon_shutdown().
   void abandon_shutdown();
+
+  // These four, and the private functions on locks, are in connection_locks.cpp.
+  // False from the start of the release that a close or a fence causes.
+  bool holds_locks() const;
+  // Adds the client to `holders` if the connection holds a lock, or has yet to release one.
+  void add_lock_holder(LockHolders& holders) const;
+  // For a clean stop, which takes the locks of `holders`. A client that one of them protects could
+  // repeat its writes after the next grant, so it may not resume.
+  void forbid_resume_if_under_lock(const LockHolders& holders);
+  // As that of ServerState.
+  void reject_writes_under_lost_lock();
 
   // The rest is for ClientTransfer, and is in client_transfer.cpp.
   const DiskSession& get_session() const { return *session_; }
@@ -119,16 +121,27 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void close_if_client_exited() override;
   void close_if_client_killed() override;
   Status check_lost_locks(const std::string& disk_name) override;
-  void on_lock_request() override;
-  ClientToken create_lock_token() override { return server_.lock_tokens.create_token(*pair_); }
-  const PairServer* use_lock_token(std::optional<ClientToken> token) override;
+  Status prepare_lock_request() override;
+  void prepare_lock_release() override;
+  ClientToken create_lock_token() override;
+  LockTokenScope use_lock_token(std::optional<ClientToken> token) override;
   void on_lock_token_revoked() override;
-  Status check_lock_pair() override;
+  Status check_lock_protection() override;
   uint64_t get_marker_offset() const override;
   void log_client_error(const Error& error) override;
 
   void create_session();
-  bool is_under_lock(const LockHolders& holders) const;
+  bool is_under_lock(const LockHolders& holders) const {
+    return lineage_.find_holder(holders) != nullptr;
+  }
+  // A crash takes all locks, so an attachment whose client may run under one must not resume.
+  void record_lock_use();
+  // For the locks that end without an unlock.
+  void end_held_locks();
+  // Fails if a lock that protects the client is lost.
+  Status check_own_lost_locks() const;
+  Status check_lost_lock_write() const;
+  Error make_foreign_lock_error() const;
   void commit_if_lease_lapsed();
   Task<> commit_acknowledged_writes();
   size_t consume_input(ByteView data);
@@ -151,14 +164,16 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   PairServer* pair_;              // That of `session_`. Pair 0 until an option names a disk.
   PairReference pair_reference_;  // Null until then.
   const Result<ProcessIdentity> client_;
-  const uint32_t client_pid_;              // Zero if it is unknown.
-  LockHolders holders_at_open_;            // The client may be orphaned later.
+  const uint32_t client_pid_;  // Zero if it is unknown.
+  ClientLineage lineage_;
   std::optional<ClientToken> lock_token_;  // That of the export name.
   std::optional<decltype(ServerState::lock_connections)::iterator> lock_connection_entry_;
   Callback<> on_finished_;
   State state_ = State::serving;
   bool has_reported_reconnect_ = false;
   bool has_exited_with_locks_ = false;
+  bool have_locks_ended_ = false;
+  bool has_read_only_lock_token_ = false;
   bool is_paused_ = false;
   bool is_suspended_by_fence_ = false;
   bool has_timed_out_ = false;  // The host, not the client, has closed the socket.

@@ -292,12 +292,15 @@ Task<Status> ClientRegistry::check_other_hosts(ProcessIdentity client, DiskInfo 
     const uint32_t name_checksum = compute_name_checksum(disk.name);
     std::optional<TimePoint> deadline;
     while (true) {
-      const std::vector<SavedClient> clients = co_await read_other_clients(path, host_name);
-      const auto found = std::ranges::find_if(clients, [&](const SavedClient& saved) {
+      const Result<std::vector<SavedClient>> clients = co_await read_other_clients(path, host_name);
+      if (!clients) {
+        co_return forward_error(clients);
+      }
+      const auto found = std::ranges::find_if(*clients, [&](const SavedClient& saved) {
         return saved.process == client &&
                (saved.disk_id == disk.id || saved.name_checksum == name_checksum);
       });
-      if (found == clients.end()) {
+      if (found == clients->end()) {
         break;
       }
       const ClientState state{to_integer(found->state) & ~state_flag_mask};
@@ -345,16 +348,22 @@ std::map<std::string, std::string> ClientRegistry::list_other_registries() const
   return host_names;
 }
 
-Task<std::vector<SavedClient>> ClientRegistry::read_other_clients(std::string path,
-                                                                  std::string host_name) const {
+Task<Result<std::vector<SavedClient>>> ClientRegistry::read_other_clients(
+    std::string path, std::string host_name) const {
+  const bool is_configured = std::ranges::any_of(
+      context_.cluster.hosts, [&](const NodeConfig& host) { return get_path(host) == path; });
   for (int count = 0; count < max_read_count; ++count) {
     const Result<Bytes> bytes = read_region_->read_region(path);
+    if (!bytes && is_configured && bytes.error().code != ErrorCode::not_found) {
+      co_return make_error(ErrorCode::unauthenticated,
+                           "the client may have lost writes on {}: {}; run the hosts of one "
+                           "machine as one user, or use the token of `fencevol attach`",
+                           host_name, bytes.error().message);
+    }
     if (!bytes) {
       break;
     }
     Result<RegistrySnapshot> snapshot = decode_registry_file(*bytes, path);
-    const bool is_configured = std::ranges::any_of(
-        context_.cluster.hosts, [&](const NodeConfig& host) { return get_path(host) == path; });
     if (snapshot && snapshot->cluster_id == context_.cluster.cluster_id &&
         (is_configured || snapshot->host_name == host_name)) {
       co_return std::move(snapshot->clients);
@@ -380,12 +389,6 @@ bool ClientRegistry::is_suspended(const ProcessIdentity& client, uint64_t disk_i
 size_t ClientRegistry::get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const {
   const auto record = records_.find({client, disk_id});
   return record == records_.end() ? 0 : record->second.handle_count;
-}
-
-std::optional<ProcessIdentity> ClientRegistry::find_parent_process(
-    const ProcessIdentity& client) const {
-  const Result<ProcessIdentity> parent = context_.runtime.get_parent_process(client);
-  return parent ? std::optional(*parent) : std::nullopt;
 }
 
 bool ClientRegistry::awaits_reopen(const ProcessIdentity& client, uint64_t disk_id) const {
@@ -523,18 +526,11 @@ void ClientRegistry::forbid_resume(const ProcessIdentity& client, uint64_t disk_
   }
 }
 
-bool ClientRegistry::is_under_lock(const ProcessIdentity& client,
-                                   const std::set<ProcessIdentity>& holders) const {
-  std::optional<ProcessIdentity> process = client;
-  while (process && !holders.contains(*process)) {
-    process = find_parent_process(*process);
-  }
-  return process.has_value();
-}
-
 void ClientRegistry::forbid_resume_if_under_lock(const ProcessIdentity& client, uint64_t disk_id,
                                                  const std::set<ProcessIdentity>& holders) {
-  if (is_under_lock(client, holders)) {
+  const auto is_holder = [&](const ProcessIdentity& process) { return holders.contains(process); };
+  if (const auto ancestors = list_ancestors(client);
+      !ancestors || is_holder(client) || std::ranges::any_of(*ancestors, is_holder)) {
     increment_counter<"nbd.stale_after_lost_lock">();
     forbid_resume(client, disk_id);
   }

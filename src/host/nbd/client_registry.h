@@ -72,7 +72,7 @@ class ClientRegistry {
   bool is_suspended(const ProcessIdentity& client, uint64_t disk_id) const;
   size_t get_handle_count(const ProcessIdentity& client, uint64_t disk_id) const;
   // As Runtime::poll_process_arguments().
-  std::optional<std::vector<std::string>> poll_client_arguments(
+  std::optional<Result<std::vector<std::string>>> poll_client_arguments(
       const ProcessIdentity& client) const {
     return context_.runtime.poll_process_arguments(client);
   }
@@ -83,10 +83,13 @@ class ClientRegistry {
   bool is_client_exiting(const ProcessIdentity& client) const {
     return is_client_killed(client) || !is_client_alive(client);
   }
-  std::vector<ProcessIdentity> list_namespace_commands(const ProcessIdentity& client) const {
+  Result<std::vector<ProcessIdentity>> list_namespace_commands(
+      const ProcessIdentity& client) const {
     return context_.runtime.list_namespace_commands(client);
   }
-  std::optional<ProcessIdentity> find_parent_process(const ProcessIdentity& client) const;
+  Result<std::vector<ProcessIdentity>> list_ancestors(const ProcessIdentity& client) const {
+    return context_.runtime.list_ancestors(client);
+  }
   bool is_client_alive(const ProcessIdentity& client) const {
     return context_.runtime.is_process_alive(client);
   }
@@ -123,9 +126,8 @@ class ClientRegistry {
 
   // Makes the client stale where a clean stop would suspend it.
   void forbid_resume(const ProcessIdentity& client, uint64_t disk_id);
-  // Whether `client` or one of its ancestors is among the lock holders `holders`.
-  bool is_under_lock(const ProcessIdentity& client, const std::set<ProcessIdentity>& holders) const;
-  // As forbid_resume(), if is_under_lock().
+  // As forbid_resume(), if `client` or one of its ancestors may be among the lock holders
+  // `holders`.
   void forbid_resume_if_under_lock(const ProcessIdentity& client, uint64_t disk_id,
                                    const std::set<ProcessIdentity>& holders);
 
@@ -178,8 +180,10 @@ class ClientRegistry {
   std::string get_path() const { return get_path(context_.node); }
   // Maps the path of each file to the name of its host.
   std::map<std::string, std::string> list_other_registries() const;
-  // Returns none if the file is absent, unreadable or damaged, or a copy of another host's.
-  Task<std::vector<SavedClient>> read_other_clients(std::string path, std::string host_name) const;
+  // Returns none if the file is absent or damaged, or a copy of another host's. Fails if it is that
+  // of a configured host, and cannot be read.
+  Task<Result<std::vector<SavedClient>>> read_other_clients(std::string path,
+                                                            std::string host_name) const;
   // Whether `client` may still try to reconnect to a disk of this pair with that name.
   bool may_reconnect_by_name(const ProcessIdentity& client, uint32_t name_checksum) const;
   void load_snapshot(RegistrySnapshot snapshot);

@@ -29,6 +29,7 @@ class ClientSocket {
   // Also true after close_stream().
   bool is_peer_closed() const;
   bool has_unread_input() const { return stream_ && stream_->has_unread_input(); }
+  size_t count_unread_input() const { return stream_ ? stream_->count_unread_input() : 0; }
   bool has_unread_output() const { return stream_ && stream_->has_unread_output(); }
   void set_input_paused(bool is_paused);
 

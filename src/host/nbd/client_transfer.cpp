@@ -1,7 +1,5 @@
 #include "host/nbd/client_transfer.h"
 
-#include <ranges>
-
 namespace fencevol::nbd {
 
 std::vector<ClientConnection*> ClientTransfer::list_connections() const {
@@ -177,8 +175,7 @@ Task<> ClientConnection::reopen_disk(PairReference pair) {
   if (status) {
     transmission_->set_disk(session_->get_handle());
     // The destination's record lacks the locks that were requested after it was prepared.
-    const auto users = std::views::keys(server_.lock_connections);
-    record_lock_use({users.begin(), users.end()});
+    record_lock_use();
   } else if (state_ == State::serving) {
     log_client_error(
         add_error_context(fmt::format("cannot follow disk '{}' to its new pair", name), status)

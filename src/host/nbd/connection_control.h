@@ -9,6 +9,12 @@ namespace fencevol::nbd {
 
 class PairServer;
 
+// What the token of a lock opens.
+struct LockTokenScope {
+  const PairServer* pair = nullptr;  // Null if no lock has the token.
+  bool is_read_only = false;         // The lock was taken through a read-only attachment.
+};
+
 // What the two protocol phases ask of their connection. No call destroys the caller.
 class ConnectionControl {
  public:
@@ -25,15 +31,17 @@ class ConnectionControl {
   // Fails if the client or an ancestor still relies on a lock that this host no longer has for it.
   virtual Status check_lost_locks(const std::string& /*disk_name*/) { return {}; }
   // Called before the client's request for a lock starts.
-  virtual void on_lock_request() {}
+  virtual Status prepare_lock_request() = 0;
+  // Called before the release of a lock starts. It then covers what the holder's other connections
+  // and its descendants have sent.
+  virtual void prepare_lock_release() = 0;
   // For a lock that the connection holds.
   virtual ClientToken create_lock_token() = 0;
-  // Makes the connection end with the lock of `token`, instead of that of an earlier call. Returns
-  // the lock's pair, or null if no lock has that token.
-  virtual const PairServer* use_lock_token(std::optional<ClientToken> token) = 0;
+  // Makes the connection end with the lock of `token`, instead of that of an earlier call.
+  virtual LockTokenScope use_lock_token(std::optional<ClientToken> token) = 0;
   virtual void on_lock_token_revoked() = 0;
-  // Fails if the client or an ancestor holds a lock in another pair than that of the open disk.
-  virtual Status check_lock_pair() = 0;
+  // Fails if a write could follow the next grant of a lock that is lost, or is in another pair.
+  virtual Status check_lock_protection() = 0;
   // As compute_marker_offset(), for the client.
   virtual uint64_t get_marker_offset() const { return 0; }
   // Logs, at a limited rate, an error that was caused by the client or returned to it.

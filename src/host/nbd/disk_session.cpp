@@ -15,14 +15,9 @@ uint64_t compute_process_key(const ProcessIdentity& process) {
   return compute_marker_offset(/*socket_path=*/"", process);
 }
 
-std::vector<uint64_t> list_ancestor_keys(const ClientRegistry& registry,
-                                         const ProcessIdentity& process) {
-  std::vector<uint64_t> keys;
-  for (auto ancestor = registry.find_parent_process(process); ancestor;
-       ancestor = registry.find_parent_process(*ancestor)) {
-    keys.push_back(compute_process_key(*ancestor));
-  }
-  return keys;
+tl::unexpected<Error> make_inspection_error(const Error& error) {
+  return make_error(ErrorCode::unauthenticated, "the host cannot inspect the client process: {}",
+                    error.message);
 }
 
 }  // namespace
@@ -70,7 +65,9 @@ Task<Status> DiskSession::open_attachment(AttachmentTable& attachments, Attachme
   if (Status status = check_client_identity(); !status) {
     co_return status;
   }
-  arguments_ = co_await read_arguments(*client_);
+  if (Status status = co_await read_arguments(); !status) {
+    co_return status;
+  }
   if (min_start_time) {
     if (Status status = check_alias_client(key.token, *min_start_time); !status) {
       co_return status;
@@ -94,13 +91,19 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
     co_return status;
   }
   if (!is_host_reopen_) {
-    namespace_commands_ = registry_.list_namespace_commands(*client_);
+    Result<std::vector<ProcessIdentity>> commands = registry_.list_namespace_commands(*client_);
+    if (!commands) {
+      co_return make_inspection_error(commands.error());
+    }
+    namespace_commands_ = std::move(*commands);
   }
   if (Status status = check_namespace_commands(); !status) {
     co_return status;
   }
   disks_ = &disks;
-  arguments_ = co_await read_arguments(*client_);
+  if (Status status = co_await read_arguments(); !status) {
+    co_return status;
+  }
   ClientTraits traits = classify_client(arguments_);
   has_block_nodes_ = traits.is_vm || traits.is_incoming || is_storage_daemon(arguments_);
 
@@ -226,8 +229,13 @@ Task<> DiskSession::wait_for_former_pairs(PairRouter& router) {
 // Once the master has the nesting locks, the release of an outer lock probes this host. An earlier
 // release follows the end of its command.
 Task<Status> DiskSession::track_outer_locks() {
-  handle_->track_nested_locks(compute_process_key(*client_),
-                              list_ancestor_keys(registry_, *client_));
+  const Result<std::vector<ProcessIdentity>> ancestors = registry_.list_ancestors(*client_);
+  if (!ancestors) {
+    co_return make_inspection_error(ancestors.error());
+  }
+  std::vector<uint64_t> ancestor_keys;
+  std::ranges::transform(*ancestors, std::back_inserter(ancestor_keys), compute_process_key);
+  handle_->track_nested_locks(compute_process_key(*client_), ancestor_keys);
   if (!namespace_commands_.empty()) {
     // This wait ends with a round trip to the master.
     const WriterState& state = *registry_.find_writer_state(*client_, handle_->get_info().id);
@@ -250,12 +258,22 @@ Status DiskSession::check_namespace_commands() const {
 }
 
 // The read of a command line waits for as long as its process locks its memory map.
-Task<std::vector<std::string>> DiskSession::read_arguments(ProcessIdentity process) {
-  std::optional<std::vector<std::string>> arguments;
-  while (!(arguments = registry_.poll_client_arguments(process)) && !is_client_closed_()) {
+// The host's own reopen repeats a failed read, because no client would.
+Task<Status> DiskSession::read_arguments() {
+  while (true) {
+    auto arguments = registry_.poll_client_arguments(*client_);
+    if (arguments && *arguments) {
+      arguments_ = std::move(**arguments);
+      co_return {};
+    }
+    if (arguments && !is_host_reopen_) {
+      co_return make_inspection_error(arguments->error());
+    }
+    if (is_client_closed_()) {
+      co_return {};
+    }
     co_await sleep_for(registry_.get_loop(), traits_poll_interval);
   }
-  co_return std::move(arguments).value_or(std::vector<std::string>{});
 }
 
 Task<> DiskSession::close_disk(CloseReason reason) {

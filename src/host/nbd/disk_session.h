@@ -87,8 +87,8 @@ class DiskSession {
   // Also returns if the client closes.
   Task<> wait_for_former_pairs(PairRouter& router);
   Task<Status> track_outer_locks();
-  // Returns none if the client closes first.
-  Task<std::vector<std::string>> read_arguments(ProcessIdentity process);
+  // Sets `arguments_`, unless the client closes first.
+  Task<Status> read_arguments();
   Task<Result<OpenHistory>> read_open_history(uint64_t disk_id);
   Task<> close_handle();
 

@@ -228,8 +228,8 @@ Task<Result<PairReference>> Handshake::route_export(std::string text) {
                          "the export name '{}' is malformed; expected DISK or /TOKEN/DISK", text);
   }
   option_->disk_name = name->disk_name;
-  const PairServer* lock_pair = control_.use_lock_token(parse_client_token(name->client));
-  option_->has_lock_token = lock_pair != nullptr;
+  option_->lock_token = control_.use_lock_token(parse_client_token(name->client));
+  const PairServer* lock_pair = option_->lock_token.pair;
   if (name->client.empty() || lock_pair != nullptr) {
     Result<PairReference> pair = co_await router_.find_pair(name->disk_name);
     if (pair && lock_pair != nullptr && pair->get() != lock_pair) {
@@ -410,7 +410,8 @@ Task<> Handshake::run_attachment_request() {
 }
 
 uint16_t Handshake::get_export_flags(const DiskInfo& disk) const {
-  const uint16_t flags = export_flags | (disk.is_snapshot ? export_flag_read_only : 0);
+  const bool is_read_only = disk.is_snapshot || option_->lock_token.is_read_only;
+  const uint16_t flags = export_flags | (is_read_only ? export_flag_read_only : 0);
   if (!option_->token) {
     return flags | export_flag_can_multi_conn;
   }
@@ -512,7 +513,7 @@ void Handshake::enter_transmission(const std::string& export_name) {
   state_ = State::ended;
   const DiskInfo& disk = session_.get_handle()->get_info();
   const bool is_recognizable =
-      option_->token || option_->has_lock_token || has_application_commands_;
+      option_->token || option_->lock_token.pair != nullptr || has_application_commands_;
   result_ = NegotiatedFeatures{
       .disk_size = disk.size,
       .has_structured_replies = has_structured_replies_,

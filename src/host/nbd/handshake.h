@@ -53,7 +53,7 @@ class Handshake {
     std::optional<uint64_t> min_start_time;              // As in its AttachmentRoute.
     std::optional<std::pair<PairIndex, Error>> failure;  // See PairRouter::may_have_moved().
     bool has_awaited_settlement = false;
-    bool has_lock_token = false;
+    LockTokenScope lock_token;
   };
 
   size_t consume_client_flags(ByteView data);

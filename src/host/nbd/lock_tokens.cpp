@@ -4,10 +4,10 @@
 
 namespace fencevol::nbd {
 
-ClientToken LockTokenTable::create_token(const PairServer& pair) {
+ClientToken LockTokenTable::create_token(LockTokenScope scope) {
   while (true) {
     const ClientToken token = make_client_token(loop_.get_random());
-    if (entries_.emplace(token, Entry{.pair = &pair}).second) {
+    if (entries_.emplace(token, Entry{.scope = scope}).second) {
       return token;
     }
   }
@@ -15,7 +15,7 @@ ClientToken LockTokenTable::create_token(const PairServer& pair) {
 
 void LockTokenTable::revoke_token(ClientToken token) {
   const auto entry = entries_.find(token);
-  if (entry == entries_.end() || std::exchange(entry->second.pair, nullptr) == nullptr) {
+  if (entry == entries_.end() || std::exchange(entry->second.scope.pair, nullptr) == nullptr) {
     return;
   }
   const std::vector<ConnectionControl*> users = entry->second.users;  // Each may remove itself.
@@ -35,19 +35,19 @@ Task<> LockTokenTable::drain_token(ClientToken token) {
   }
 }
 
-const PairServer* LockTokenTable::add_user(ClientToken token, ConnectionControl& user) {
+LockTokenScope LockTokenTable::add_user(ClientToken token, ConnectionControl& user) {
   const auto entry = entries_.find(token);
-  if (entry == entries_.end() || entry->second.pair == nullptr) {
-    return nullptr;
+  if (entry == entries_.end() || entry->second.scope.pair == nullptr) {
+    return {};
   }
   entry->second.users.push_back(&user);
-  return entry->second.pair;
+  return entry->second.scope;
 }
 
 void LockTokenTable::remove_user(ClientToken token, ConnectionControl& user) {
   Entry& entry = entries_.at(token);
   std::erase(entry.users, &user);
-  if (entry.pair == nullptr && entry.users.empty()) {
+  if (entry.scope.pair == nullptr && entry.users.empty()) {
     entries_.erase(token);
     user_removals_.notify_waiters();
   }

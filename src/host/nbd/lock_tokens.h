@@ -16,20 +16,20 @@ class LockTokenTable {
  public:
   explicit LockTokenTable(EventLoop& loop) : loop_(loop), user_removals_(loop) {}
 
-  ClientToken create_token(const PairServer& pair);
+  ClientToken create_token(LockTokenScope scope);
   // Closes the token's connections. It does nothing if the token is revoked already.
   void revoke_token(ClientToken token);
   // Also waits until those connections have ended, and so have committed their writes.
   Task<> drain_token(ClientToken token);
 
-  // Returns the pair of the token's lock. Returns null, and adds nothing, if no lock has `token`.
-  const PairServer* add_user(ClientToken token, ConnectionControl& user);
+  // Adds nothing if no lock has `token`.
+  LockTokenScope add_user(ClientToken token, ConnectionControl& user);
   // Call it once `user` has no uncommitted write, and can start none.
   void remove_user(ClientToken token, ConnectionControl& user);
 
  private:
   struct Entry {
-    const PairServer* pair = nullptr;  // Null once the token is revoked.
+    LockTokenScope scope;  // Its pair is null once the token is revoked.
     std::vector<ConnectionControl*> users;
   };
 

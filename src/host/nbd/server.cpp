@@ -17,7 +17,6 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
                                                      MarkerReader read_markers,
                                                      RegionReader read_region) {
   std::unique_ptr<Server> server(new Server(context, limits));
-  server->read_markers_ = read_markers;
   server->read_region_ = read_region;
   auto listener = context.loop.listen_local(
       context.node.nbd_socket,
@@ -26,6 +25,16 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
     return forward_error(listener);
   }
   server->listener_ = std::move(*listener);
+
+  if (read_markers != nullptr) {
+    const Status status =
+        read_markers(context.node.nbd_socket).and_then([&](std::unique_ptr<HolderMarkers> markers) {
+          return server->state_.lost_locks.load_markers(std::move(markers));
+        });
+    if (!status) {
+      return forward_error(add_error_context("cannot find the holders of lost locks", status));
+    }
+  }
 
   // Owning the socket shows that no other process of this host still uses the registry.
   if (const Status status = server->state_.attachments.load_tokens(); !status) {
@@ -52,21 +61,14 @@ Server::Server(const NodeContext& context, const Limits& limits)
   state_.limits.promise_margin = context.node.settings.lease_timeout / 10;
   state_.socket_path = context.node.nbd_socket;
   state_.holder_exit_timer = context.loop.create_timer([this] { check_holder_exits(); });
-  state_.check_lost_locks = [this](const ProcessIdentity& client, const std::string& disk_name) {
-    return check_lost_locks(client, disk_name);
-  };
-  state_.forget_former_holder = [this](const ProcessIdentity& process) {
-    forget_former_holder(process);
-  };
   state_.attachments.set_disconnect_handler([this](const AttachmentKey& key) {
     for (const auto& [id, connection] : connections_) {
       connection->close_if_attached(key);
     }
   });
-  state_.record_lock_user = [this](const ProcessIdentity& process) {
-    const LockHolders users{process};
+  state_.visit_connections = [this](Function<void(ClientConnection&)> visit) {
     for (const auto& [id, connection] : connections_) {
-      connection->record_lock_use(users);
+      visit(*connection);
     }
   };
 }
@@ -204,11 +206,6 @@ void Server::remove_connection(uint64_t id, uint32_t pid) {
     for (const auto& pair : state_.router.list_pairs()) {
       pair->get_memory().process_usage.erase(pid);
     }
-    for (const ProcessIdentity& holder : LockHolders(state_.remembered_holders)) {
-      if (holder.pid == pid) {
-        forget_former_holder(holder);
-      }
-    }
   }
   finish_shutdown_if_idle();
 }
@@ -219,16 +216,6 @@ LockHolders Server::list_lock_holders() const {
     connection->add_lock_holder(holders);
   }
   return holders;
-}
-
-void Server::forget_former_holder(const ProcessIdentity& process) {
-  if (!state_.remembered_holders.contains(process) || list_lock_holders().contains(process)) {
-    return;
-  }
-  state_.remembered_holders.erase(process);
-  for (const auto& [id, connection] : connections_) {
-    connection->forget_holder(process);
-  }
 }
 
 void Server::check_holder_exits() {
@@ -246,25 +233,6 @@ void Server::check_holder_exits() {
   } else {
     state_.holder_exits_finished.notify_all();
   }
-}
-
-Result<LockHolders> Server::check_lost_locks(const ProcessIdentity& client,
-                                             const std::string& disk_name) const {
-  LockHolders holders;
-  if (read_markers_ == nullptr) {
-    return holders;
-  }
-  for (const ProcessIdentity& holder : read_markers_(context_.node.nbd_socket, client, disk_name)) {
-    if (!list_lock_holders().contains(holder)) {
-      increment_counter<"nbd.open_under_lost_lock_refused">();
-      return make_error(ErrorCode::stale,
-                        "process {} is stale: it runs under a lock that process {} has lost, and "
-                        "has neither released nor closed",
-                        client.pid, holder.pid);
-    }
-    holders.insert(holder);
-  }
-  return holders;
 }
 
 void Server::finish_shutdown_if_idle() {

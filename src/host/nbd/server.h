@@ -55,15 +55,11 @@ class Server final : private PairObserver {
   size_t count_connections(uint32_t pid) const;
   void remove_connection(uint64_t id, uint32_t pid);
   LockHolders list_lock_holders() const;
-  void forget_former_holder(const ProcessIdentity& process);
   void check_holder_exits();
-  Result<LockHolders> check_lost_locks(const ProcessIdentity& client,
-                                       const std::string& disk_name) const;
   void finish_shutdown_if_idle();
   void save_files();
 
   NodeContext context_;
-  MarkerReader read_markers_ = nullptr;
   RegionReader read_region_ = nullptr;
   ServerState state_;
   std::unique_ptr<Listener> listener_;

@@ -17,6 +17,8 @@ constexpr size_t operation_overhead = 512;
 // Operations without a buffer have state, or a reply, for each extent that they cover.
 constexpr size_t extent_overhead = 256;
 
+constexpr Duration protected_write_poll_interval = 1ms;
+
 uint32_t get_operation_length_limit(const ClientSocket& socket) {
   if (!socket.exceeds_host_memory(max_operation_length)) {
     return max_operation_length;
@@ -55,7 +57,8 @@ Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSo
                            RequestPools& pools, LockTokenTable& lock_tokens,
                            TrafficRecorder& recorder, const Limits& limits,
                            NegotiatedFeatures features, DiskHandle* disk)
-    : control_(control),
+    : loop_(loop),
+      control_(control),
       socket_(socket),
       pools_(pools),
       recorder_(recorder),
@@ -79,7 +82,9 @@ void Transmission::set_disk(DiskHandle* disk) {
   disk_ = disk;
   if (disk != nullptr) {
     disk->set_admission_handler([this] { control_.schedule_progress(); });
-    disk->set_wait_cancellation([this] { return is_stopped_ || !submission_waiters_.empty(); });
+    disk->set_wait_cancellation([this] {
+      return is_stopped_ || !submission_waiters_.empty() || !barrier_tasks_.is_empty();
+    });
     disk->set_submission_barrier(
         [this](bool is_same_disk, Callback<> done) { run_barrier(is_same_disk, std::move(done)); });
   }
@@ -88,8 +93,13 @@ void Transmission::set_disk(DiskHandle* disk) {
 size_t Transmission::consume_input(ByteView data) {
   ByteView input = data;
   is_blocked_ = false;
+  if (data.empty() && consumed_size_ < rejected_input_end_) {
+    rejected_input_end_ = std::min(rejected_input_end_, find_input_end());
+  }
+  consumed_size_ += data.size();
   while (current_request_ ? continue_request(input) : start_request(input)) {
   }
+  consumed_size_ -= input.size();
   // A waiter can close any connection, so it runs from the event loop.
   if (!submission_waiters_.empty() && !has_unsubmitted_modification()) {
     submission_timer_->start(0s);
@@ -139,6 +149,7 @@ void Transmission::fail_requests() {
   for (Request& request : requests_) {
     request.awaits_fence = modifies_disk(request.command);
   }
+  barrier_tasks_.cancel_all();
   submission_waiters_.clear();
   modification_waiters_.clear();
   submission_timer_->cancel();
@@ -177,13 +188,15 @@ bool Transmission::has_unrelayed_reply() const {
          socket_.has_unread_output();
 }
 
-bool Transmission::has_running_modification() const {
-  return std::ranges::any_of(requests_,
-                             [](const Request& request) { return modifies_disk(request.command); });
+bool Transmission::has_running_modification(uint64_t input_end) const {
+  return std::ranges::any_of(requests_, [input_end](const Request& request) {
+    return modifies_disk(request.command) && request.input_position < input_end;
+  });
 }
 
-bool Transmission::has_running_write_or_atomic() const {
-  return has_running_modification() || (applications_ && applications_->has_running_atomic());
+bool Transmission::has_running_write_or_atomic(uint64_t input_end) const {
+  return has_running_modification(input_end) ||
+         (applications_ && applications_->has_running_atomic(input_end));
 }
 
 bool Transmission::start_request(ByteView& input) {
@@ -201,9 +214,11 @@ bool Transmission::start_request(ByteView& input) {
   if (applications_ && header.magic == request_magic && is_application_command(header.command)) {
     return start_application_request(header, input);
   }
-  if (!try_admit_request(header)) {
+  is_throttled_ = !try_admit_request(header);
+  if (is_throttled_) {
     return block_input();
   }
+  const uint64_t input_position = consumed_size_ - input.size();
   input = input.subspan(sizeof(header));
   if (header.magic != request_magic || header.command == command_disconnect) {
     if (header.magic != request_magic) {
@@ -220,7 +235,7 @@ bool Transmission::start_request(ByteView& input) {
   const bool is_modification = modifies_disk(header.command);
   const bool has_fua = features_.is_write_through || (header.flags & command_flag_fua) != 0;
   has_received_modification_ |= is_modification;
-  Status status = check_request(header);
+  Status status = check_request(header, input_position);
   if (status && header.command == command_read && try_read_at_once(header)) {
     recorder_.record_request(RequestKind::read, header.length, start_time, false);
     return true;
@@ -240,6 +255,7 @@ bool Transmission::start_request(ByteView& input) {
   request->offset = header.offset;
   request->length = is_written ? 0 : header.length.value();
   request->total_length = header.length;
+  request->input_position = input_position;
   request->start_time = start_time;
   request->command = header.command;
   request->flags = header.flags;
@@ -264,12 +280,21 @@ bool Transmission::try_admit_request(const RequestHeader& header) {
   return disk_->try_admit_request(has_data ? header.length.value() : 0);
 }
 
-Status Transmission::check_request(const RequestHeader& header) {
+Status Transmission::check_request(const RequestHeader& header, uint64_t input_position) {
   if (disk_ == nullptr) {
     return make_stale_error();
   }
   Status status = validate_request(header, features_);
-  return status && modifies_disk(header.command) ? control_.check_lock_pair() : std::move(status);
+  return status && modifies_disk(header.command) ? check_write_permission(input_position)
+                                                 : std::move(status);
+}
+
+Status Transmission::check_write_permission(uint64_t input_position) {
+  if (features_.is_read_only) {
+    return make_error(ErrorCode::unauthenticated, "the export is read-only");
+  }
+  return input_position < rejected_input_end_ ? tl::unexpected(rejection_)
+                                              : control_.check_lock_protection();
 }
 
 bool Transmission::try_read_at_once(const RequestHeader& header) {
@@ -315,7 +340,9 @@ bool Transmission::start_application_request(const RequestHeader& header, ByteVi
   if (input.size() < sizeof(header) + length) {
     return false;
   }
-  applications_->start_request(header, input.subspan(sizeof(header), length));
+  const uint64_t input_position = consumed_size_ - input.size();
+  applications_->start_request(header, input.subspan(sizeof(header), length), input_position,
+                               check_write_permission(input_position));
   input = input.subspan(sizeof(header) + length);
   return true;
 }
@@ -413,6 +440,61 @@ void Transmission::run_barrier(bool is_same_disk, Callback<> done) {
                        (!is_same_disk && has_running_write_or_atomic()))) {
     control_.close_if_client_killed();
   }
+  if (is_stopped_ || (consumed_size_ >= protected_input_end_ &&
+                      !has_running_write_or_atomic(protected_input_end_))) {
+    finish_barrier(is_same_disk, std::move(done));
+    return;
+  }
+  increment_counter<"nbd.release_waited_for_protected_writes">();
+  barrier_tasks_.spawn(wait_for_protected_writes(protected_input_end_),
+                       [this, is_same_disk, done = std::move(done)](std::monostate) mutable {
+                         control_.schedule_progress();
+                         finish_barrier(is_same_disk, std::move(done));
+                       });
+}
+
+void Transmission::reject_writes(uint64_t input_end, Error error) {
+  if (input_end > std::max(consumed_size_, rejected_input_end_)) {
+    rejected_input_end_ = input_end;
+    rejection_ = std::move(error);
+    control_.schedule_progress();
+  }
+}
+
+// Only the wait for the cluster is unlimited, because other hosts wait for the release.
+Task<std::monostate> Transmission::wait_for_protected_writes(uint64_t input_end) {
+  TimePoint deadline = loop_.get_time() + limits_.submission_timeout;
+  while (!is_stopped_ && consumed_size_ < input_end && rejected_input_end_ < input_end) {
+    if (!is_throttled_ && operations_.size() > (receiving_operation_ ? 1 : 0)) {
+      deadline = std::max(deadline, loop_.get_time() + limits_.submission_timeout / 2);
+    }
+    if (loop_.get_time() >= deadline) {
+      increment_counter<"nbd.protected_write_timeout">();
+      reject_writes(input_end, {ErrorCode::timeout,
+                                fmt::format("the request was sent under a lock, whose release has "
+                                            "waited {} ms for its start; wait for the replies of "
+                                            "all writes before the unlock or close",
+                                            limits_.submission_timeout / 1ms)});
+    }
+    co_await sleep_for(loop_, protected_write_poll_interval);
+    input_end = std::min(input_end, find_input_end());
+  }
+  if (!is_stopped_) {
+    co_await await_callback([this](auto done) { wait_for_submission(std::move(done)); });
+  }
+  // The payload of a failed request may never arrive.
+  const auto get_awaited_end = [&] {
+    const bool is_skipping =
+        current_request_ && (*current_request_)->error && (*current_request_)->operation_count == 0;
+    return is_skipping ? std::min(input_end, (*current_request_)->input_position) : input_end;
+  };
+  while (!is_stopped_ && has_running_write_or_atomic(get_awaited_end())) {
+    co_await sleep_for(loop_, protected_write_poll_interval);
+  }
+  co_return {};
+}
+
+void Transmission::finish_barrier(bool is_same_disk, Callback<> done) {
   // The protocol requires that the requests before a DISC are executed, even without their replies.
   if (is_aborted_ && !has_received_disconnect_ && has_running_modification()) {
     disk_->cancel_modifications();

@@ -33,6 +33,7 @@ struct Request {
   bool awaits_fence = false;  // See Transmission::finish_fence().
   std::optional<Error> error;
   uint32_t total_length = 0;
+  uint64_t input_position = 0;  // Of its header.
   TimePoint start_time;
   // The connection's count of acknowledged modifications at the start of this request's flush.
   std::optional<uint64_t> flushed_count;
@@ -71,7 +72,7 @@ class Transmission {
   // No request is in progress, so the disk can be closed.
   bool is_idle() const {
     return requests_.empty() && submission_waiters_.empty() && modification_waiters_.empty() &&
-           (!applications_ || applications_->is_idle());
+           barrier_tasks_.is_empty() && (!applications_ || applications_->is_idle());
   }
   // See ApplicationSession.
   bool holds_locks() const { return applications_ && applications_->holds_locks(); }
@@ -79,6 +80,12 @@ class Transmission {
   TimePoint get_promise_end() const {
     return applications_ ? applications_->get_promise_end() : TimePoint{};
   }
+
+  // For the end of a lock that protects the client. Both cover all that it has sent so far, whether
+  // that is running, throttled or unread. The first makes the release wait for those modifications.
+  void protect_sent_writes() { protected_input_end_ = find_input_end(); }
+  // Fails those of them that have not started.
+  void reject_sent_writes(Error error) { reject_writes(find_input_end(), std::move(error)); }
 
   // For a move. While it is paused no further request starts, but the current one continues.
   void set_paused(bool is_paused) {
@@ -126,7 +133,8 @@ class Transmission {
   bool block_input();
 
   bool try_admit_request(const RequestHeader& header);
-  Status check_request(const RequestHeader& header);
+  Status check_request(const RequestHeader& header, uint64_t input_position);
+  Status check_write_permission(uint64_t input_position);
   // These take a valid request, and return false if it needs operations.
   bool try_read_at_once(const RequestHeader& header);
   bool try_write_at_once(const RequestHeader& header, ByteView& input);
@@ -135,9 +143,14 @@ class Transmission {
   uint32_t get_remaining_length() const;  // Of the current request, and not yet received.
   // As the barrier of DiskHandle::set_submission_barrier().
   void run_barrier(bool is_same_disk, Callback<> done);
+  void finish_barrier(bool is_same_disk, Callback<> done);
+  uint64_t find_input_end() const { return consumed_size_ + socket_.count_unread_input(); }
+  void reject_writes(uint64_t input_end, Error error);
+  Task<std::monostate> wait_for_protected_writes(uint64_t input_end);
   void wait_for_submission(Callback<> done);
-  bool has_running_modification() const;
-  bool has_running_write_or_atomic() const;
+  // These two consider only the requests that start before `input_end`.
+  bool has_running_modification(uint64_t input_end = UINT64_MAX) const;
+  bool has_running_write_or_atomic(uint64_t input_end = UINT64_MAX) const;
   void start_submission_timeout();
   void on_submission_timer();
   void fail_current_request(Error error);
@@ -152,6 +165,7 @@ class Transmission {
   void finish_operation(OperationIterator operation, Status status);
   void finish_request_if_complete(RequestIterator request);
 
+  EventLoop& loop_;
   ConnectionControl& control_;
   ClientSocket& socket_;
   RequestPools& pools_;
@@ -178,6 +192,11 @@ class Transmission {
   uint32_t unsubmitted_length_ = 0;  // get_remaining_length() at the start of that timer.
   size_t unsent_length_ = 0;         // Of the output, at that time.
   size_t operation_count_at_timer_start_ = 0;
+  // Positions in the input. During consume_input(), the first is the end of its `data`.
+  uint64_t consumed_size_ = 0;
+  uint64_t protected_input_end_ = 0;
+  uint64_t rejected_input_end_ = 0;
+  Error rejection_;
   ExclusiveRead exclusive_read_ = ExclusiveRead::none;
   uint64_t acknowledged_count_ = 0;  // Of the modifications that succeeded without a flush.
   uint64_t flushed_count_ = 0;       // Those of them that a flush has covered.
@@ -185,9 +204,11 @@ class Transmission {
   bool has_received_modification_ = false;
   bool is_blocked_ = false;        // Until an operation finishes or the output drains.
   bool was_ever_blocked_ = false;  // So requests may have accumulated in the socket.
+  bool is_throttled_ = false;      // The disk's rate limit delays the next request.
   bool is_stopped_ = false;
   bool is_aborted_ = false;  // No further reply reaches the client.
   bool has_received_disconnect_ = false;
+  TaskScope barrier_tasks_;
 };
 
 }  // namespace fencevol::nbd

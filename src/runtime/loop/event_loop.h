@@ -134,22 +134,25 @@ class Runtime {
   // Comes from the kernel, so it changes only with a reboot.
   virtual BootId get_boot_id() const = 0;
 
-  // Returns the command line of `process`; empty if it cannot be read.
-  virtual std::vector<std::string> get_process_arguments(const ProcessIdentity& process) const = 0;
+  // Returns the command line of `process`; empty if it has exited.
+  virtual Result<std::vector<std::string>> get_process_arguments(
+      const ProcessIdentity& process) const = 0;
 
   // The same without blocking: returns nothing while the read, which it starts, is still running.
-  virtual std::optional<std::vector<std::string>> poll_process_arguments(
+  virtual std::optional<Result<std::vector<std::string>>> poll_process_arguments(
       const ProcessIdentity& process) {
     return get_process_arguments(process);
   }
-  virtual Result<ProcessIdentity> get_parent_process(const ProcessIdentity& process) const {
-    return make_error(ErrorCode::not_found, "process {} has no parent", process.pid);
+  // Starts with the parent. A process that has exited has none.
+  virtual Result<std::vector<ProcessIdentity>> list_ancestors(
+      const ProcessIdentity& /*process*/) const {
+    return {};
   }
   // Whether `process` has received SIGKILL. It may keep its descriptors for a long time.
   virtual bool is_process_killed(const ProcessIdentity& /*process*/) const { return false; }
   // Returns each command of a `fencevol lock` whose process group includes pid 1 of a PID namespace
   // that is `process` or an ancestor of it. An exited command has the start time 0.
-  virtual std::vector<ProcessIdentity> list_namespace_commands(
+  virtual Result<std::vector<ProcessIdentity>> list_namespace_commands(
       const ProcessIdentity& /*process*/) const {
     return {};
   }

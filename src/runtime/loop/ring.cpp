@@ -203,6 +203,22 @@ bool Ring::may_have_completion(const Operation& operation) const {
          std::ranges::find(completions_, &operation, &Completion::operation) != completions_.end();
 }
 
+size_t Ring::count_received_bytes(const Operation& operation) const {
+  if (io_uring_cq_has_overflow(&ring_)) {
+    return ReceiveBuffers::buffer_count * ReceiveBuffers::buffer_size;
+  }
+  size_t size = 0;
+  unsigned head = 0;
+  io_uring_cqe* entry = nullptr;
+  io_uring_for_each_cqe(&ring_, head, entry) {
+    size += io_uring_cqe_get_data(entry) == &operation ? std::max(entry->res, 0) : 0;
+  }
+  for (const Completion& completion : completions_) {
+    size += completion.operation == &operation ? std::max(completion.result, 0) : 0;
+  }
+  return size;
+}
+
 void Ring::dispatch_completion() {
   const Completion completion = completions_.front();
   completions_.pop_front();

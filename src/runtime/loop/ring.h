@@ -87,6 +87,9 @@ class Ring {
   size_t get_completion_count() const { return completions_.size(); }
   // False only if no completion of `operation` waits for its dispatch.
   bool may_have_completion(const Operation& operation) const;
+  // An upper bound of the input of `operation` that has left its socket, and waits for its
+  // dispatch.
+  size_t count_received_bytes(const Operation& operation) const;
   // Calls the handler of the oldest collected completion.
   void dispatch_completion();
 

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "runtime/net/preamble.h"
 #include "runtime/net/sockets.h"
@@ -446,6 +447,12 @@ bool SocketStream::has_unread_input() const {
   pollfd request{.fd = socket_.get(), .events = POLLIN};
   return !input_.is_empty() || ::poll(&request, 1, 0) != 0 ||
          reactor_.get_ring().may_have_completion(receive_);
+}
+
+size_t SocketStream::count_unread_input() const {
+  int size = 0;
+  FENCEVOL_CHECK(::ioctl(socket_.get(), SIOCINQ, &size) == 0);
+  return input_.get_size() + size + reactor_.get_ring().count_received_bytes(receive_);
 }
 
 bool SocketStream::has_unread_output() const {

@@ -42,6 +42,7 @@ class SocketStream final : public Stream {
   void resume_input() override;
   bool is_peer_closed() const override;
   bool has_unread_input() const override;
+  size_t count_unread_input() const override;
   bool has_unread_output() const override;
   Result<ProcessIdentity> get_peer_process() const override;
 

@@ -78,6 +78,9 @@ class Stream {
   virtual bool is_peer_closed() const = 0;
   // False only if the handler has consumed all that the peer has sent.
   virtual bool has_unread_input() const { return true; }
+  // Local streams only. An upper bound, nearly always exact, of the bytes that the peer has sent
+  // and the handler has not consumed. Do not call it inside this stream's on_data().
+  virtual size_t count_unread_input() const { return 0; }
   // Whether the kernel holds output that a local peer has not read, or a remote one acknowledged.
   virtual bool has_unread_output() const { return false; }
   virtual Result<ProcessIdentity> get_peer_process() const = 0;

@@ -33,8 +33,8 @@ class SimulatedProcess final : public Runtime {
   BootId get_boot_id() const override;
   void exit_with_error(const Error& error) override;
   // Under another name a plain client would be write-through, and have no write to lose.
-  std::vector<std::string> get_process_arguments(const ProcessIdentity&) const override {
-    return {"fencevol-simulated-client"};
+  Result<std::vector<std::string>> get_process_arguments(const ProcessIdentity&) const override {
+    return std::vector<std::string>{"fencevol-simulated-client"};
   }
 
   // The context of the main loop. Its node is the one in Simulator::get_cluster_config() that has

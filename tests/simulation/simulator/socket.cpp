@@ -33,6 +33,14 @@ class Socket::Handle final : public Stream {
     return socket_.peer_->state_ == State::closed || socket_.close_error_.has_value();
   }
 
+  size_t count_unread_input() const override {
+    size_t size = socket_.input_.size();
+    for (const Segment& segment : socket_.peer_->segments_) {
+      size += segment.data.size();
+    }
+    return size;
+  }
+
   bool has_unread_output() const override {
     return !socket_.is_local_ && (!socket_.segments_.empty() || socket_.peer_->link_.is_cut);
   }

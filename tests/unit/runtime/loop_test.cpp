@@ -238,7 +238,7 @@ TEST_F(LoopTest, HugeCommandLineIsReducedToItsProgramAndOptions) {
   pid_t child = 0;
   ASSERT_EQ(::posix_spawn(&child, pointers[0], nullptr, nullptr, pointers.data(), environ), 0);
   ::waitpid(child, nullptr, WUNTRACED);
-  const auto result = read_process_arguments(read_process_identity(child).value());
+  const auto result = read_process_arguments(read_process_identity(child).value()).value();
   ::kill(child, SIGKILL);
   ::waitpid(child, nullptr, 0);
   ASSERT_EQ(result.size(), 257);
