@@ -443,3 +443,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K937](K937-write-after-the-next-grant.md): A write lands after the lock's next grant
 - [K963](K963-forged-marker.md): A forged marker locks other clients out
 - [K1121](K1121-write-after-the-holders-close.md): A process without the token writes after its lock's holder has closed
+- [K1162](K1162-move-classifies-an-exited-opener.md): After a move, the kernel's NBD client writes through a plain name

@@ -1,13 +1,21 @@
 """Behind a proxy, only a token identifies a client (K30, K443, K493, K516, K517, K518)."""
 
+import errno
 import os
 import signal
+import socket
+import subprocess
+import sys
+import time
 
 import nbd
 import pytest
 
 from attachments import attach_export, get_token, hand_over_export, run_on_host
-from clients import QemuClient, connect_handle, open_disk, run_qemu_io
+from clients import (
+    COMMAND_WRITE, QemuClient, connect_handle, encode_request, open_disk, run_qemu_io
+)
+from harness import REPOSITORY
 from test_hidden_clients import start_socat
 from test_second_starts import INCOMING, Vm
 from test_unrelayed_replies import find_socat_child
@@ -94,3 +102,35 @@ def test_migration_from_socat_continues_across_reconnects(cluster):
             hand_over_export(other_host, successor_export)
             assert destination.run_request("write -f -P 2 4k 4k")
     run_qemu_io(other_host, disk, "read -P 2 4k 4k")
+
+
+EXITING_OPENER = """
+import socket, sys
+from clients import RawClient
+client = RawClient.__new__(RawClient)
+client.socket = socket.socket(fileno=0)
+client.socket.connect(sys.argv[1])
+client.receive_bytes(18)
+client.socket.sendall((3).to_bytes(4, "big"))
+client.open_export("vm")
+"""
+
+
+def test_move_keeps_the_refusal_of_a_block_server_that_has_exited(unstarted_cluster):
+    """K1162: this process takes the connection over, as the kernel does from nbd-client."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(pair_count=2, store_size="128M")
+    cluster.run_cli("disk", "create", "vm", "--size", "4M", "--pair", 0)
+    command = ["nbd-client", "-c", EXITING_OPENER, cluster.hosts[0].socket_path]
+    paths = {"PYTHONHOME": sys.base_prefix, "PYTHONPATH": str(REPOSITORY / "tests/cluster")}
+    with socket.socket(socket.AF_UNIX) as connection:
+        environment = os.environ | paths
+        subprocess.run(
+            command, executable=sys.executable, env=environment, stdin=connection, check=True
+        )
+        for is_moved in (False, True):
+            if is_moved:
+                time.sleep(0.2)  # The host caches a command line for 100 ms.
+                cluster.run_cli("disk", "move", "vm", "--pair", 1)
+            connection.sendall(encode_request(COMMAND_WRITE, 0, 4) + b"data")
+            assert connection.recv(16, socket.MSG_WAITALL)[7] == errno.EPERM

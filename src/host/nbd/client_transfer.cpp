@@ -160,11 +160,13 @@ Task<> ClientConnection::reopen_disk(PairReference pair) {
   const std::string name = session_->get_handle()->get_info().name;
   const AttachmentKey key = session_->get_attachment_key();
   const bool has_attachment = session_->has_attachment();
+  std::vector<std::string> arguments = session_->get_arguments();
   transmission_->set_disk(nullptr);
   co_await session_->close_disk(CloseReason::disconnect);
   transmission_->record_commit(transmission_->get_acknowledged_count());
   commit_task_.cancel_all();
   bind_pair(pair);
+  session_->inherit_arguments(std::move(arguments));
   Status status = make_error(ErrorCode::unavailable, "its host is stopping, or was fenced");
   if (DiskManager* disks = pair->get_disks(); disks != nullptr && state_ == State::serving) {
     Task<Status> open = has_attachment

@@ -260,7 +260,7 @@ Status DiskSession::check_namespace_commands() const {
 // The read of a command line waits for as long as its process locks its memory map.
 // The host's own reopen repeats a failed read, because no client would.
 Task<Status> DiskSession::read_arguments() {
-  while (true) {
+  while (!has_inherited_arguments_) {
     auto arguments = registry_.poll_client_arguments(*client_);
     if (arguments && *arguments) {
       arguments_ = std::move(**arguments);
@@ -274,6 +274,7 @@ Task<Status> DiskSession::read_arguments() {
     }
     co_await sleep_for(registry_.get_loop(), traits_poll_interval);
   }
+  co_return {};
 }
 
 Task<> DiskSession::close_disk(CloseReason reason) {

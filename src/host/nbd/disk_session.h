@@ -56,8 +56,13 @@ class DiskSession {
   const ProcessIdentity& get_client() const { return *client_; }
   // Whether the client is a VM or a qemu-storage-daemon. Requires that a disk is open.
   bool has_block_nodes() const { return has_block_nodes_; }
-  // Returns the client's command line as of the open, and forgets it.
-  std::vector<std::string> take_arguments() { return std::exchange(arguments_, {}); }
+  // The client's command line as of the open.
+  const std::vector<std::string>& get_arguments() const { return arguments_; }
+  // For the reopen after a move. The process that opened the connection may have exited since.
+  void inherit_arguments(std::vector<std::string> arguments) {
+    arguments_ = std::move(arguments);
+    has_inherited_arguments_ = true;
+  }
   // Fails if one of Runtime::list_namespace_commands() has ended. The client then runs only because
   // pid 1 of its PID namespace has ignored the signal that killed that command.
   Status check_namespace_commands() const;
@@ -98,6 +103,7 @@ class DiskSession {
   Result<ProcessIdentity> client_;
   std::vector<std::string> arguments_;
   std::vector<ProcessIdentity> namespace_commands_;  // As of the open.
+  bool has_inherited_arguments_ = false;
   bool has_block_nodes_ = false;
   bool is_host_reopen_ = false;
   bool is_suspendable_ = false;  // The open has succeeded, and the handle is not marked as flushed.
