@@ -73,6 +73,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [ownership](ownership.md): No guess grants a disk: plain migrations, flash devices, and the reason of a detach
 - [plain-export-names](plain-export-names.md): Refusals in place of guesses, the wait for a connected writer, and lock tokens
 - [lock-protection](lock-protection.md): Which writes a lock's release waits for, and what a lost lock refuses
+- [token-resumption](token-resumption.md): Why a token resumes all of its disks or none
 - [plain-write-through](plain-write-through.md): Why a plain write is committed before its reply, and how the cache stays tested
 - [no-hole](no-hole.md): What write-zeroes with `NO_HOLE` reserves
 - [nbd-memory](nbd-memory.md): Bounding the memory of NBD clients

@@ -444,3 +444,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K963](K963-forged-marker.md): A forged marker locks other clients out
 - [K1121](K1121-write-after-the-holders-close.md): A process without the token writes after its lock's holder has closed
 - [K1162](K1162-move-classifies-an-exited-opener.md): After a move, the kernel's NBD client writes through a plain name
+- [K934](K934-fence-during-a-clean-stop.md): After a fence during a clean stop, an attachment resumes as after a clean one
+- [K939](K939-two-copies-of-a-vm.md): After an automatic fence, two copies of a VM write

@@ -1,13 +1,17 @@
 """After a fence, an attachment resumes if it has lost nothing and nobody has taken its disk."""
 
-from concurrent.futures import ThreadPoolExecutor
+import signal
+import socket
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import nbd
 import pytest
 
-from attachments import attach_disks, get_states, open_refused_export, run_on_host, run_refused
+from attachments import (
+    attach_disks, attach_export, get_states, open_refused_export, run_on_host, run_refused
+)
 from clients import QemuClient, connect_handle, open_disk, run_qemu_io
-from harness import wait_until
+from harness import FENCEVOL, run_command, wait_until
 from test_alert_inputs import wait_for_alert
 from test_monitoring import fetch_metrics, get_values
 from test_second_starts import Vm
@@ -134,34 +138,137 @@ def test_write_that_is_lost_after_a_resumption_is_not_hidden(cluster):
     assert get_states(host, token) == {disk: "stale"}
 
 
-def test_each_pair_decides_for_its_own_disks(unstarted_cluster):
-    cluster = unstarted_cluster
+@pytest.fixture
+def two_pairs(unstarted_cluster):
     settings = [*FENCE_SETTINGS, "host.dirty_timeout=1h"]
-    cluster.start_cluster(pair_count=2, store_size="128M", settings=settings)
-    host, handles = cluster.hosts[0], []
-    disks = [(f"{state}-{pair}", pair) for state in ("owner", "stale") for pair in range(2)]
-    for disk, pair in disks:
+    unstarted_cluster.start_cluster(pair_count=2, store_size="128M", settings=settings)
+    return unstarted_cluster
+
+
+def create_disks(cluster, prefix, pairs):
+    disks = [f"{prefix}-{index}" for index in range(len(pairs))]
+    for disk, pair in zip(disks, pairs):
         cluster.run_cli("disk", "create", disk, "--size", "8M", "--pair", pair)
-    token = attach_disks(host, *dict(disks))
-    for disk, _ in disks:
+    return disks
+
+
+@pytest.mark.parametrize("fault", ["pause", "crash"])
+def test_token_resumes_all_of_its_disks_or_none(two_pairs, fault):
+    """K939: the VM of the first token is started elsewhere with only one of its disks."""
+    cluster, (host, other_host) = two_pairs, two_pairs.hosts
+    taken_disks, intact_disks = (create_disks(cluster, name, [0, 0, 1]) for name in "ab")
+    taken_token, intact_token = attach_disks(host, *taken_disks), attach_disks(host, *intact_disks)
+    host.pause_process() if fault == "pause" else host.kill_process()
+    new_token = attach_disks(other_host, taken_disks[0])
+    host.resume_process() if fault == "pause" else host.start_process()
+    for disk in intact_disks:
+        run_qemu_io(host, f"/{intact_token}/{disk}", "write 0 4k")
+    for disk in reversed(taken_disks[1:]):
+        message = open_refused_export(host, f"/{taken_token}/{disk}")
+        assert "resumes all disks or none" in message
+    command = [FENCEVOL, "attach", "--socket", other_host.socket_path, "--token", new_token]
+    wait_until(
+        lambda: run_command(*command, *taken_disks[1:], check=False).returncode == 0,
+        "the stale attachments have released their disks",
+    )
+
+
+def test_connected_disk_fails_with_its_token_after_a_fence_in_another_pair(unstarted_cluster):
+    """Another host waits for the paused one in pair 0 only."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(pair_count=2, store_size="128M")
+    (host, other_host), disks = cluster.hosts, create_disks(cluster, "vm", [0, 1])
+    token = attach_disks(host, *disks)
+    handle = connect_handle(host, f"/{token}/{disks[1]}")
+    handle.pwrite(DATA, 0)
+    host.pause_process()
+    attach_disks(other_host, disks[0])
+    host.resume_process()
+    wait_until(lambda: set(get_states(host, token).values()) == {"stale"}, "both disks are stale")
+    with pytest.raises(nbd.Error):
+        handle.pwrite(bytes(4096), 0)
+    run_qemu_io(other_host, disks[1], "read -P 1 0 4k")
+
+
+def test_token_serves_no_disk_while_one_has_yet_to_resume(two_pairs):
+    cluster, host = two_pairs, two_pairs.hosts[0]
+    disks = create_disks(cluster, "vm", [0, 1])
+    token = attach_disks(host, *disks)
+    second_targets = cluster.targets[2:]
+    host.kill_process()
+    for target in second_targets:
+        target.pause_process()
+    with ThreadPoolExecutor() as executor:
+        try:
+            start = executor.submit(host.start_process)
+            wait_until(lambda: is_listening(host), "the host listens")
+            run_qemu_io(host, create_disks(cluster, "other", [0])[0], "write 0 4k")
+            write = executor.submit(run_qemu_io, host, f"/{token}/{disks[0]}", "write 0 4k")
+            assert wait([write], timeout=1).not_done
+        finally:
+            for target in second_targets:
+                target.resume_process()
+        start.result()
+        write.result()
+
+
+def is_listening(host):
+    with socket.socket(socket.AF_UNIX) as client:
+        return client.connect_ex(str(host.socket_path)) == 0
+
+
+def test_forced_attach_and_a_snapshot_cost_a_token_no_other_disk(cluster):
+    host, other_host = cluster.hosts
+    forced_disk, disk = cluster.create_disk(), cluster.create_disk()
+    cluster.run_cli("snapshot", "create", f"{disk}@image")
+    token = attach_disks(host, forced_disk, disk)
+    attach_disks(host, "--token", token, "--read-only", f"{disk}@image")
+    attach_disks(other_host, "--force", forced_disk)
+    run_qemu_io(host, f"/{token}/{disk}", "write 0 4k")
+    host.restart_process(signal.SIGKILL)
+    run_qemu_io(host, f"/{token}/{disk}", "write 0 4k")
+    assert get_states(host, token)[f"{disk}@image"] != "stale"
+
+
+def test_shared_disk_does_not_resume_after_a_stop_that_ends_before_its_reservation(unstarted_cluster):
+    """K934: no reservation can commit, and SIGKILL ends the stop, as a fence would."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["min_copies=2"])
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    export = attach_export(host, disk)
+    run_qemu_io(host, export, "write 0 4k")
+    cluster.targets[1].kill_process()
+    path = cluster.get_runtime_directory(host) / "clients"
+    registry = path.read_bytes()
+    host.send_signal(signal.SIGTERM)
+    wait_until(lambda: path.read_bytes() != registry, "the attachment is suspended")
+    host.send_signal(signal.SIGSTOP)
+    cluster.targets[1].start_process()
+    host.kill_process()
+    host.start_process()
+    assert "its disk is shared" in open_refused_export(host, export)
+
+
+def test_status_names_each_stale_attachment(two_pairs):
+    cluster, host, handles = two_pairs, two_pairs.hosts[0], []
+    disks = create_disks(cluster, "stale", [0, 1])
+    token = attach_disks(host, *disks)
+    for disk in disks:
         handles.append(connect_handle(host, f"/{token}/{disk}"))
-        handles[-1].pwrite(DATA, 0, nbd.CMD_FLAG_FUA if "owner" in disk else 0)
+        handles[-1].pwrite(DATA, 0)
     pause_until_fenced(cluster, host)
     host.resume_process()
-    expected = {disk: disk.partition("-")[0] for disk, _ in disks}
-    wait_until(lambda: get_states(host, token) == expected, "both epochs have ended")
-    for pair in range(2):
-        run_qemu_io(host, f"/{token}/owner-{pair}", "read -P 1 0 4k", "write 0 4k")
 
     def list_reported_disks():
         warnings = " ".join(cluster.get_status()["warnings"])
-        return [disk for disk, _ in disks if f"disk '{disk}' of token {token}" in warnings]
+        return [disk for disk in disks if f"disk '{disk}' of token {token}" in warnings]
 
     wait_until(lambda: list_reported_disks() == ["stale-0", "stale-1"], "status names both disks")
-    assert sorted(event["detail"] for event in cluster.list_events("stale_attachment")) == [
-        f"token {token}, disk 'stale-{pair}': its host was fenced while it had unsaved writes"
-        for pair in range(2)
+    details = sorted(event["detail"] for event in cluster.list_events("stale_attachment"))
+    assert [detail.partition(":")[0] for detail in details] == [
+        f"token {token}, disk '{disk}'" for disk in disks
     ]
+    assert "its host was fenced while it had unsaved writes" in " ".join(details)
     run_on_host(host, "detach", token, "stale-0")
     wait_until(lambda: list_reported_disks() == ["stale-1"], "status omits the detached disk")
     metrics = fetch_metrics(host)

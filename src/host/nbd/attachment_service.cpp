@@ -93,6 +93,7 @@ Status AttachmentService::load_tokens() {
 
 void AttachmentService::shut_down() {
   move_tasks_.reset();
+  resumption_timer_->cancel();
   save_tokens();
 }
 
@@ -180,6 +181,10 @@ Task<Result<AttachmentRoute>> AttachmentService::route_export(ExportName name) {
                          format_client_token(*token), make_printable(key.disk_name));
   }
   const uint64_t min_start_time = tokens_.at(*token).min_start_time;
+  suspend_token(*token);
+  while (is_suspended(*token)) {
+    co_await changes_.wait_for_change();
+  }
   Result<AttachmentRoute> route = co_await route_attachment(key);
   if (route && !parse_client_token(name.client)) {
     route->min_start_time = min_start_time;

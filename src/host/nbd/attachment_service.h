@@ -37,6 +37,14 @@ class AttachmentService {
   void start_request(AttachmentRequest request, std::function<bool()> is_cancelled,
                      Callback<AttachmentReply> done);
 
+  // Call it when a pair's epoch has ended. A token with several disks is then suspended until each
+  // of them has resumed, or else all of them are stale.
+  void suspend_tokens();
+  // No request or open of a suspended token may start.
+  bool is_suspended(ClientToken token) const { return suspended_tokens_.contains(token); }
+  // `handler` is called when a token is no longer suspended.
+  void set_resumption_handler(Callback<> handler) { resumption_handler_ = std::move(handler); }
+
   // The rest is in attachment_moves.cpp.
   // Whether the registry of `pair` should have a record of `key`.
   bool is_record_expected(const AttachmentKey& key, PairIndex pair) const;
@@ -79,6 +87,12 @@ class AttachmentService {
   Task<Result<AttachmentRoute>> route_attachment(AttachmentKey key);
   Task<Status> wait_for_attachment(AttachmentRoute& route);
 
+  // In token_resumption.cpp.
+  void suspend_token(ClientToken token);
+  void update_suspended_tokens();
+  // Returns false while an attachment has yet to resume. If one cannot, it makes the others stale.
+  bool try_decide_resumption(ClientToken token);
+
   bool is_moving(const AttachmentKey& key) const;
   Task<> run_move_decision(AttachmentKey key);
 
@@ -95,6 +109,10 @@ class AttachmentService {
   std::set<ClientToken> locked_tokens_;
   bool has_unreadable_file_ = false;
   std::set<ClientToken> unconfirmed_tokens_;  // Their first attach is running; they are not saved.
+  std::set<ClientToken> suspended_tokens_;
+  Callback<> resumption_handler_;
+  const std::unique_ptr<Timer> resumption_timer_ =
+      context_.loop.create_timer([this] { update_suspended_tokens(); });
   ChangeNotifier changes_;
   TaskScope tasks_;
   std::optional<TaskScope> move_tasks_{std::in_place};

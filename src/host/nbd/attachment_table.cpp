@@ -101,6 +101,33 @@ bool AttachmentTable::is_suspended(const AttachmentKey& key) const {
   return record != records_.end() && record->second.state == ClientState::suspended;
 }
 
+Resumption AttachmentTable::get_resumption(const AttachmentKey& key) const {
+  const auto record = records_.find(key);
+  if (record == records_.end()) {
+    return Resumption::failed;
+  }
+  if (!record->second.position.was_fenced) {
+    return Resumption::none;
+  }
+  return record->second.state == ClientState::stale ? Resumption::failed : Resumption::pending;
+}
+
+// A resumption that is running finds the stale record after its open of the disk.
+void AttachmentTable::revoke_attachment(const AttachmentKey& key, const std::string& reason) {
+  const auto record = records_.find(key);
+  if (record == records_.end() || record->second.state == ClientState::stale) {
+    return;
+  }
+  increment_counter<"attachment.revoked_with_token">();
+  if (const EntryPointer entry = find_entry(key); entry && entry->attachment) {
+    entry->attachment->revoke_attachment(reason);
+  } else if (entry) {
+    spawn_task(close_when_stale(entry));
+  }
+  record->second.mark_stale(reason);
+  committer_.schedule_commit();
+}
+
 void AttachmentTable::on_epoch_end() {
   disks_ = nullptr;
   ++ended_epoch_count_;
@@ -519,9 +546,12 @@ Task<Status> AttachmentTable::suspend_entry(Entry& entry) {
     Status status = co_await entry.attachment->flush_writes();
     if (status) {
       save_record(entry, ClientState::suspended);
+      registry_.start_reservation(entry.key);
       status = co_await committer_.commit_changes();
     }
-    if (!status) {
+    if (status) {
+      registry_.finish_reservation(entry.key);
+    } else {
       log_warning("disk '{}' is not reserved while this host is stopped: {}", entry.key.disk_name,
                   status.error().message);
     }
@@ -549,6 +579,7 @@ void AttachmentTable::abandon_shutdown() {
         entry->attachment->get_position().state != AttachmentState::shared &&
         entry->attachment->check_writes_committed()) {
       save_record(*entry, ClientState::suspended);
+      records_.at(key).position.was_fenced = true;  // It has no reservation.
     }
   }
 }

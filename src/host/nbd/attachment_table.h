@@ -16,6 +16,9 @@
 
 namespace fencevol::nbd {
 
+// What has become of an attachment since its host's last fence or crash.
+enum class Resumption : uint8_t { none, pending, failed };
+
 class AttachmentTable {
  public:
   // `on_idle` is called whenever is_idle() may have become true.
@@ -38,6 +41,10 @@ class AttachmentTable {
   // For a clean stop that takes a lock from the client, or from one of its ancestors.
   void forbid_resume(const AttachmentKey& key);
   bool is_suspended(const AttachmentKey& key) const;
+  // `none` also follows a successful resumption, even if the attachment is stale by now.
+  Resumption get_resumption(const AttachmentKey& key) const;
+  // Makes the attachment stale, unless it is already.
+  void revoke_attachment(const AttachmentKey& key, const std::string& reason);
 
   // These five fail if the epoch ends, and continue if they are cancelled. An attach consists of
   // prepare_attach(), commit_attach(), and either confirm_attach() or undo_attach().

@@ -55,6 +55,12 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   ~ClientConnection() override;
 
   void resume_handshake() { schedule_progress(); }
+  // For the end of a token's suspension.
+  void resume_input() {
+    if (transmission_ && !transmission_->is_accepting_input()) {
+      schedule_progress();
+    }
+  }
   bool is_waiting_for_pair() const {
     return is_serving() && handshake_ && handshake_->is_waiting_for_pair();
   }
@@ -127,6 +133,10 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   LockTokenScope use_lock_token(std::optional<ClientToken> token) override;
   void on_lock_token_revoked() override;
   Status check_lock_protection() override;
+  bool is_token_suspended() const override {
+    return session_->get_attachment() != nullptr &&
+           server_.attachments.is_suspended(session_->get_attachment_key().token);
+  }
   uint64_t get_marker_offset() const override;
   void log_client_error(const Error& error) override;
 

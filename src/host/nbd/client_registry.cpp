@@ -97,13 +97,14 @@ void ClientRegistry::suspend_crashed_attachments() {
     if (attachment.state != ClientState::open) {
       continue;
     }
+    attachment.position.was_fenced = true;
     if (attachment.position.state == AttachmentState::shared) {
       attachment.mark_stale("its host has crashed, and its disk is shared");
     } else if (attachment.may_run_under_lock) {
       attachment.mark_stale("its host has crashed while its client ran under an application lock");
     } else {
       attachment.state = ClientState::suspended;
-      attachment.position.was_fenced = attachment.position.has_written = true;
+      attachment.position.has_written = true;
       if (!attachment.is_write_through) {
         undecided_attachments_.push_back(key);
       }
@@ -581,6 +582,19 @@ void ClientRegistry::cancel_reservations_except(const std::vector<SuspendedClien
   }
 }
 
+void ClientRegistry::start_reservation(const AttachmentKey& key) {
+  SavedAttachment& record = attachments_.at(key);
+  if (record.state == ClientState::suspended && !std::exchange(record.position.was_fenced, true)) {
+    reserving_attachments_.insert(key);
+  }
+}
+
+void ClientRegistry::finish_reservation(const AttachmentKey& key) {
+  if (reserving_attachments_.erase(key) != 0) {
+    attachments_.at(key).position.was_fenced = false;
+  }
+}
+
 std::vector<uint64_t> ClientRegistry::list_reserved_disks() const {
   std::set<uint64_t> disk_ids;
   for (const auto& [key, record] : records_) {
@@ -589,7 +603,8 @@ std::vector<uint64_t> ClientRegistry::list_reserved_disks() const {
     }
   }
   for (const auto& [key, attachment] : attachments_) {
-    if (attachment.state == ClientState::suspended && !attachment.position.was_fenced) {
+    if (attachment.state == ClientState::suspended &&
+        (!attachment.position.was_fenced || reserving_attachments_.contains(key))) {
       disk_ids.insert(get_attached_disk_key(attachment.position.disk_id));
       disk_ids.insert(get_attachment_key(attachment.position.id));
     }
@@ -599,6 +614,7 @@ std::vector<uint64_t> ClientRegistry::list_reserved_disks() const {
 
 // I6: these clients may have lost acknowledged writes.
 size_t ClientRegistry::mark_open_clients_stale() {
+  reserving_attachments_.clear();
   const size_t count = mark_clients_stale(ClientState::open);
   if (count > 0) {
     increment_counter<"nbd.stale_after_lost_epoch">();
@@ -616,6 +632,7 @@ size_t ClientRegistry::mark_clients_stale(ClientState state) {
   }
   for (auto& [key, attachment] : attachments_) {
     if (attachment.state == state) {
+      attachment.position.was_fenced = true;
       attachment.mark_stale(state == ClientState::open
                                 ? "its host was fenced or has crashed"
                                 : "`fencevol host fence` or `force` has revoked it, or its host "

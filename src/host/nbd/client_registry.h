@@ -142,6 +142,10 @@ class ClientRegistry {
   // pids.
   std::vector<uint32_t> forget_detached_clients(const std::string& name);
   void cancel_reservations_except(const std::vector<SuspendedClient>& kept_clients);
+  // For an attachment that a clean stop has suspended. The stop may still end in a fence, so the
+  // attachment counts as fenced until the second call, which follows the reservation's commit.
+  void start_reservation(const AttachmentKey& key);
+  void finish_reservation(const AttachmentKey& key);
   std::vector<uint64_t> list_reserved_disks() const;
 
   // Forgets every handle. Returns the number of records that became stale.
@@ -205,6 +209,7 @@ class ClientRegistry {
   ProcessSet untrusted_processes_;
   std::map<std::pair<ProcessIdentity, uint64_t /*disk_id*/>, Record> records_;
   AttachmentRecords attachments_;
+  std::set<AttachmentKey> reserving_attachments_;
   std::vector<AttachmentKey> undecided_attachments_;  // They resume only after a drain.
 };
 

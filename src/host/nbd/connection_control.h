@@ -42,6 +42,8 @@ class ConnectionControl {
   virtual void on_lock_token_revoked() = 0;
   // Fails if a write could follow the next grant of a lock that is lost, or is in another pair.
   virtual Status check_lock_protection() = 0;
+  // As AttachmentService::is_suspended(), for the attachment that the connection has open.
+  virtual bool is_token_suspended() const = 0;
   // As compute_marker_offset(), for the client.
   virtual uint64_t get_marker_offset() const { return 0; }
   // Logs, at a limited rate, an error that was caused by the client or returned to it.

@@ -40,7 +40,10 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
   if (const Status status = server->state_.attachments.load_tokens(); !status) {
     return forward_error(status);
   }
-  return server->add_pair(context).map([&](PairServer*) { return std::move(server); });
+  return server->add_pair(context).map([&](PairServer*) {
+    server->state_.attachments.suspend_tokens();
+    return std::move(server);
+  });
 }
 
 Result<PairServer*> Server::add_pair(const NodeContext& context) {
@@ -65,6 +68,9 @@ Server::Server(const NodeContext& context, const Limits& limits)
     for (const auto& [id, connection] : connections_) {
       connection->close_if_attached(key);
     }
+  });
+  state_.attachments.set_resumption_handler([this] {
+    state_.visit_connections([](ClientConnection& connection) { connection.resume_input(); });
   });
   state_.visit_connections = [this](Function<void(ClientConnection&)> visit) {
     for (const auto& [id, connection] : connections_) {
@@ -97,6 +103,7 @@ void Server::on_pair_epoch_end(PairServer& pair) {
       connection->on_epoch_end();
     }
   }
+  state_.attachments.suspend_tokens();
 }
 
 void Server::on_pair_fence_end(PairServer& pair) {

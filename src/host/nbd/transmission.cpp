@@ -204,7 +204,8 @@ bool Transmission::start_request(ByteView& input) {
     return false;
   }
   if (requests_.size() >= max_request_count_ || !submission_waiters_.empty() ||
-      exclusive_read_ != ExclusiveRead::none || !socket_.can_charge(operation_overhead)) {
+      exclusive_read_ != ExclusiveRead::none || !socket_.can_charge(operation_overhead) ||
+      control_.is_token_suspended()) {
     return block_input();
   }
   if (input.size() < sizeof(RequestHeader)) {

@@ -21,7 +21,8 @@ struct AttachmentPosition {
   uint64_t reset_count = 0;  // That of the AttachmentRecord.
   bool has_written = false;
   std::string stale_reason;
-  bool was_fenced = false;  // It has been without a claim and a reservation, and has yet to resume.
+  // It has been without a claim and a reservation, and has not resumed since.
+  bool was_fenced = false;
 };
 
 // The first three are those of DetachReason.
@@ -72,6 +73,8 @@ class Attachment {
   virtual Task<> commit_writes() = 0;
   // Returns why it cannot resume after a fence even without a lost write, or an empty text.
   virtual std::string_view find_resumption_obstacle() const = 0;
+  // Makes it stale. No further modification starts.
+  virtual void revoke_attachment(std::string reason) = 0;
   // Closes the disk and releases the claim.
   virtual Task<> close_attachment() = 0;
 };

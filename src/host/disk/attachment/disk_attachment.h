@@ -43,6 +43,7 @@ class DiskAttachment final : public Attachment,
   Task<Status> resume_attachment(AttachmentPosition position) override;
   Task<Status> reclaim_disk() override;
   Task<> commit_writes() override;
+  void revoke_attachment(std::string reason) override;
   std::string_view find_resumption_obstacle() const override;
 
   // The rest is for the attachment's handles.

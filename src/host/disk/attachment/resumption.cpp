@@ -7,7 +7,13 @@ namespace fencevol {
 // Since the fence, the VM of a shared disk may have been started on another host, which the header
 // need not show. A successor has written nothing, and only a handover lets it write.
 std::string_view DiskAttachment::find_resumption_obstacle() const {
-  return gate_->get_record().policy == DiskPolicy::shared ? "its disk is shared" : "";
+  const bool is_shared = gate_->get_record().policy == DiskPolicy::shared && !info_.is_snapshot;
+  return is_shared ? "its disk is shared" : "";
+}
+
+void DiskAttachment::revoke_attachment(std::string reason) {
+  mark_stale(std::move(reason));
+  gate_->drain_revoked_clients([] {});
 }
 
 Task<> DiskAttachment::commit_writes() {
