@@ -446,3 +446,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1162](K1162-move-classifies-an-exited-opener.md): After a move, the kernel's NBD client writes through a plain name
 - [K934](K934-fence-during-a-clean-stop.md): After a fence during a clean stop, an attachment resumes as after a clean one
 - [K939](K939-two-copies-of-a-vm.md): After an automatic fence, two copies of a VM write
+- [K1160](K1160-restart-waits-for-a-stop.md): A crashed node's restart waits for another service's stop, which can deadlock a pair

@@ -1,6 +1,9 @@
 """The installation, upgrade and removal of the package on a hypervisor with running VMs."""
 
-from harness import REPOSITORY
+import itertools
+import re
+
+from harness import REPOSITORY, wait_until
 
 HOOK_PATH = "/etc/libvirt/hooks/qemu.d/fencevol"
 DISKLESS_DOMAIN = """<domain type='qemu'><name>{name}</name><memory unit='MiB'>32</memory>
@@ -31,8 +34,7 @@ def start_cluster(machine, share_directory):
     for command in [
         "cd /etc/fencevol; fencevol key generate cluster.key | cat - /mnt/settings >cluster.toml",
         "chown root:fencevol /etc/fencevol/*; chmod 640 /etc/fencevol/*",
-        "sed -e 's/=target-%l/&-b/' -e 's/^After=/&fencevol-monitor.service /'"
-        " /lib/systemd/system/fencevol-target.service"
+        "sed 's/=target-%l/&-b/' /lib/systemd/system/fencevol-target.service"
         " >/etc/systemd/system/fencevol-target-b.service",
         "for node in monitor-guest target-guest{,-b};"
         " do runuser -u fencevol -- fencevol format $node; done",
@@ -99,3 +101,44 @@ def test_example_domain_runs_under_apparmor(machine, tmp_path):
     assert int(machine.run_command(read_filter), 16) == 1 << 4  # Only ELF headers.
     machine.run_command("dpkg -r fencevol")
     assert machine.try_command("pgrep -x fencevol") == (1, "")
+
+
+def add_stop_command(machine, unit, command):
+    directory = f"/etc/systemd/system/{unit}.service.d"
+    machine.run_command(
+        f"mkdir -p {directory}; printf '[Service]\\nExecStop=+%s\\n' \"{command}\""
+        f" >{directory}/stop.conf; systemctl daemon-reload"
+    )
+
+
+def test_crashed_node_restarts_while_another_service_stops(machine, tmp_path):
+    """K1160."""
+    machine.run_command("dpkg -i /mnt/fencevol.deb")
+    start_cluster(machine, tmp_path / "share")
+    for stopping_unit, crashed_unit in [
+        ("libvirt-guests", "fencevol-host"),
+        ("fencevol-host", "fencevol-target"),
+        ("fencevol-target-b", "fencevol-monitor"),
+    ]:
+        add_stop_command(machine, stopping_unit, "/bin/sleep infinity")
+        machine.run_command(f"systemctl stop --no-block {stopping_unit}")
+        get_pid = f"systemctl show --value -p MainPID {crashed_unit}"
+        old_pid = machine.run_command(get_pid)
+        machine.run_command(f"kill -KILL {old_pid}")
+        wait_until(
+            lambda: machine.run_command(get_pid) not in ("0", old_pid), f"{crashed_unit} restarts"
+        )
+
+
+def test_shutdown_stops_guests_hosts_targets_and_monitors_in_turn(machine, tmp_path):
+    machine.run_command("dpkg -i /mnt/fencevol.deb")
+    start_cluster(machine, tmp_path / "share")
+    units = ["libvirt-guests", "fencevol-host", "fencevol-target-b", "fencevol-monitor"]
+    for unit in units:
+        add_stop_command(machine, unit, "/bin/sleep 2")
+    machine.run_command("systemd-run --on-active=1 systemctl poweroff")
+    wait_until(lambda: "Power down" in machine.read_log(), "the machine is off", timeout=300)
+    pattern = r"Stopp(?:ing|ed) .*(libvirt Guests|fencevol (?:host|target|monitor))\."
+    descriptions = re.findall(pattern, machine.read_log())
+    expected_order = ["libvirt Guests", "fencevol host", "fencevol target", "fencevol monitor"]
+    assert [description for description, _ in itertools.groupby(descriptions)] == expected_order

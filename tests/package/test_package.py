@@ -87,6 +87,15 @@ def test_systemd_accepts_the_units(prefix, tmp_path):
     assert "fencevol" not in result.stdout + result.stderr
 
 
+def test_no_node_is_ordered_directly_with_a_service(prefix):
+    """K1160: its restart after a crash would wait for the stop of that service."""
+    paths = list(prefix.glob("lib/systemd/system/*.service"))
+    assert len(paths) == 4
+    for path in paths:
+        units = " ".join(re.findall(r"^(?:Before|After)=(.*)", path.read_text(), re.MULTILINE))
+        assert all(unit.endswith(".target") for unit in units.split()), path
+
+
 def test_postinst_succeeds_in_a_chroot_without_proc(package_path, prefix, tmp_path):
     root = tmp_path / "root"
     for name in ["sysusers.d", "tmpfiles.d"]:
