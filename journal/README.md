@@ -117,6 +117,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [local-cluster](local-cluster.md): Addresses and runtime directories of local clusters
 - [monitoring](monitoring.md): Metrics and the log limit
 - [openstack](openstack.md): The Cinder and Nova drivers: hot-plugs, and clones of volumes
+- [openstack-outages](openstack-outages.md): Points of no return in the drivers, and a reimage that keeps snapshots
 - [packaging](packaging.md): The package, and following the deployment guide
 
 ## Testing

@@ -447,3 +447,10 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K934](K934-fence-during-a-clean-stop.md): After a fence during a clean stop, an attachment resumes as after a clean one
 - [K939](K939-two-copies-of-a-vm.md): After an automatic fence, two copies of a VM write
 - [K1160](K1160-restart-waits-for-a-stop.md): A crashed node's restart waits for another service's stop, which can deadlock a pair
+- [K940](K940-retype-reverts-the-volume.md): A restart of the host at the end of a retype reverts the volume at the next reboot
+- [K941](K941-reimage-installs-the-former-image.md): After a crash of Cinder, a reimage installs the former image
+- [K942](K942-upload-interprets-the-volume.md): The upload of a volume that starts with a qcow2 header has other content
+- [K943](K943-deleted-instance-keeps-its-volumes.md): An instance that is deleted during its host's restart keeps its volumes for ever
+- [K944](K944-temporary-disk-outlives-its-volume.md): A deleted volume's data remains in a temporary disk
+- [K945](K945-snapshots-block-reimage-and-deletion.md): Snapshots block reimage and deletion, and a migration fails snapshots
+- [K1180](K1180-cinder-outage-reverts-a-retype.md): An outage of Cinder at the end of a retype reverts the volume at the next reboot

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -144,7 +145,7 @@ def test_interrupted_import_never_takes_the_name(cluster, tmp_path, signal_numbe
         assert signal_number == signal.SIGKILL or "interrupted" in process.stderr.read()
     names = list_disk_names(cluster)
     assert len(names) == (signal_number == signal.SIGKILL)
-    assert all(name.startswith("incomplete-import-") for name in names)
+    assert all(re.fullmatch("incomplete-import-[0-9a-f]{16}-vm", name) for name in names)
 
 
 @pytest.mark.parametrize("ending", ["stop", "fence"])

@@ -5,11 +5,14 @@ compute nodes has its own host name, /run, libvirt daemon, nova-compute and fenc
 """
 
 import configparser
+import contextlib
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import uuid
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -39,7 +42,6 @@ LOGIN = {
 }
 CREDENTIALS = {"auth_type": "password", **LOGIN}
 COMPUTE_NAMES = ["compute-0", "compute-1"]
-# `nova-compute` is the last command, so that its pid enters the node's namespaces.
 COMPUTE_SCRIPT = """
 hostname "$0"
 for path in /run /etc/libvirt /var/lib/libvirt /var/cache/libvirt /var/lib/nova; do
@@ -51,7 +53,12 @@ virtlogd &
 libvirtd --listen &
 until virsh list >/dev/null 2>&1; do sleep 0.2; done
 shift
-exec "$@"
+while :; do "$@" || :; done
+"""
+# The services find this before the package's command. A detach waits while the file `hold` exists.
+COMMAND_WRAPPER = """#!/bin/sh
+while [ "$1" = detach ] && [ -e /tmp/hold ]; do touch /tmp/held && sleep 0.05; done
+exec /usr/bin/fencevol "$@"
 """
 
 
@@ -91,13 +98,17 @@ class Services:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.ports: dict[str, int] = {}
+        self.commands: dict[str, tuple[str, ...]] = {}
         self.session = session.Session(auth=identity.Password(**LOGIN))
 
     def start_process(self, name: str, *command: str, port: int = 0) -> None:
         with (LOG_DIRECTORY / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/"
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/",
+                start_new_session=True,
             )
+        self.commands[name], self.ports[name] = command, port
 
         def is_listening() -> bool:
             self.check_processes()
@@ -106,6 +117,37 @@ class Services:
 
         if port:
             wait_until(is_listening, f"{name} listens", START_TIMEOUT)
+
+    def kill_process(self, name: str) -> None:
+        process = self.processes.pop(name)
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+    def restart_process(self, name: str) -> None:
+        self.start_process(name, *self.commands[name], port=self.ports[name])
+
+    def restart_compute_service(self, node_name: str) -> None:
+        """Kills only nova-compute, which COMPUTE_SCRIPT starts again."""
+        log_path = LOG_DIRECTORY / f"{node_name}.log"
+        offset = len(log_path.read_bytes())
+        options = [f"--parent={self.processes[node_name].pid}", "--uid=nova"]
+        os.kill(int(run_command("pgrep", *options).stdout), signal.SIGKILL)
+        wait_until(
+            lambda: b"Libvirt host capabilities" in log_path.read_bytes()[offset:],
+            "nova-compute has started",
+            START_TIMEOUT,
+        )
+
+    @staticmethod
+    @contextlib.contextmanager
+    def hold_detaches() -> Iterator[Callable[[], bool]]:
+        """Delays Nova's `fencevol detach`. Yields a function that tells whether one waits."""
+        Path("/tmp/held").unlink(missing_ok=True)
+        Path("/tmp/hold").touch()
+        try:
+            yield Path("/tmp/held").exists
+        finally:
+            Path("/tmp/hold").unlink()
 
     def check_processes(self) -> None:
         for name, process in list(self.processes.items()):
@@ -130,6 +172,8 @@ class Services:
 
     def start_fencevol(self) -> None:
         self.cluster.start_cluster(host_count=2, store_size="4G")
+        Path("/usr/sbin/fencevol").write_text(COMMAND_WRAPPER)
+        Path("/usr/sbin/fencevol").chmod(0o755)
         shutil.copy(self.cluster.config_path, "/etc/fencevol")
         key_path = self.cluster.directory / "cluster.key"
         run_setup("install", "--mode=640", "--group=fencevol", key_path, "/etc/fencevol")
@@ -225,6 +269,7 @@ class Services:
             "quota_gigabytes": -1,
             "quota_snapshots": -1,
             "quota_volumes": -1,
+            "rpc_response_timeout": 15,  # For an outage of cinder-volume.
         }
         write_config(
             "/etc/cinder/cinder.conf", "cinder",

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from cloud import Cloud, Server, build_guest_image
+from cloud import OPERATION_TIMEOUT, Cloud, Server, build_guest_image
 from harness import GIB, MIB, create_cluster, run_command, wait_until
 from services import COMPUTE_NAMES, LOG_DIRECTORY, LOGIN, Services
 
@@ -75,6 +75,31 @@ def list_tokens(cloud, node_name):
 
 def get_disk_info(cloud, volume_id):
     return json.loads(cloud.cluster.run_cli("disk", "info", "--json", f"volume-{volume_id}"))
+
+
+def get_host(cloud, server):
+    return cloud.cluster.hosts[COMPUTE_NAMES.index(server.get_node_name())]
+
+
+def start_host(cloud, host):
+    host.start_process()
+    cloud.services.share_socket(host.socket_path)
+
+
+def get_migration_status(cloud, volume_id):
+    return cloud.call_cinder("GET", f"volumes/{volume_id}")["volume"]["migration_status"]
+
+
+def wait_for_deletion(cloud, name):
+    wait_until(lambda: name not in cloud.cluster.run_cli("disk", "list"), f"{name} is deleted")
+
+
+def plug_volume(cloud, server):
+    volume_id = cloud.create_volume()
+    server.wait_for_writes("local")
+    server.attach_volume(volume_id)
+    server.wait_for_writes(volume_id)
+    return volume_id
 
 
 def run_qemu_io(cloud, volume_id, command):
@@ -245,11 +270,91 @@ def test_guest_survives_a_crash_of_its_host_process(cloud, local_server):
     local_server.wait_for_writes("local")
     local_server.attach_volume(volume_id)
     verify_disks(cloud, local_server, volume_id)
-    host = cloud.cluster.hosts[COMPUTE_NAMES.index(local_server.get_node_name())]
+    host = get_host(cloud, local_server)
     host.kill_process()
-    host.start_process()
-    cloud.services.share_socket(host.socket_path)
+    start_host(cloud, host)
     verify_disks(cloud, local_server, volume_id)
+
+
+def start_retype(cloud, server):
+    """Attaches a volume, and returns its id once its move to the other back end is requested."""
+    volume_id = plug_volume(cloud, server)
+    cloud.run_volume_action(volume_id, "os-retype", new_type="second", migration_policy="on-demand")
+    return volume_id
+
+
+def verify_retype(cloud, server, volume_id):
+    volume = cloud.wait_for_volume(volume_id, "in-use", volume_type="second")
+    number = server.wait_for_writes(volume_id)
+    server.run_action("reboot", type="HARD")
+    server.wait_for_writes(volume_id)
+    assert server.list_reports("found", volume_id)[-1][0] >= number
+    [entry] = list_tokens(cloud, server.get_node_name())
+    assert entry["disk"] == f"volume-{volume['os-vol-mig-status-attr:name_id']}"
+    wait_for_deletion(cloud, volume_id)  # The old disk has the volume's id.
+
+
+def test_retype_survives_an_outage_of_the_host_after_the_pivot(cloud, local_server):
+    host = get_host(cloud, local_server)
+    with cloud.services.hold_detaches() as is_detach_held:
+        volume_id = start_retype(cloud, local_server)
+        wait_until(is_detach_held, "Nova detaches the old disk", OPERATION_TIMEOUT)
+        host.stop_process()
+    wait_until(lambda: get_migration_status(cloud, volume_id) != "migrating", "the swap has ended")
+    start_host(cloud, host)
+    verify_retype(cloud, local_server, volume_id)
+
+
+@pytest.mark.parametrize("service", ["cinder-api", "cinder-volume"])
+def test_retype_survives_an_outage_of_cinder_after_the_pivot(cloud, local_server, service):
+    log_path = LOG_DIRECTORY / f"{local_server.get_node_name()}.log"
+    with cloud.services.hold_detaches() as is_detach_held:
+        volume_id = start_retype(cloud, local_server)
+        wait_until(is_detach_held, "Nova detaches the old disk", OPERATION_TIMEOUT)
+        cloud.services.kill_process(service)
+        offset = len(log_path.read_bytes())
+    wait_until(
+        lambda: re.search(b"Failed to swap|waits for Cinder", log_path.read_bytes()[offset:]),
+        "a call to Cinder has failed",
+        OPERATION_TIMEOUT,
+    )
+    cloud.services.restart_process(service)
+    verify_retype(cloud, local_server, volume_id)
+
+
+def test_deletion_of_an_instance_survives_an_outage_of_the_host(cloud, guest_image):
+    mapping = {"source_type": "blank", "destination_type": "volume", "volume_size": 1}
+    mapping |= {"volume_type": "fencevol", "delete_on_termination": True}
+    server = Server(cloud, imageRef=guest_image, block_device_mapping_v2=[mapping])
+    [entry] = list_tokens(cloud, server.get_node_name())
+    volume_id = plug_volume(cloud, server)
+    host = get_host(cloud, server)
+    host.stop_process()
+    cloud.delete_resource("compute", server.path)
+    start_host(cloud, host)
+    wait_for_deletion(cloud, entry["disk"])
+    cloud.wait_for_volume(volume_id)
+    cloud.delete_resource("volumev3", f"volumes/{volume_id}")
+    wait_for_deletion(cloud, volume_id)
+
+
+@pytest.mark.parametrize("restarts_nova", [False, True])
+def test_unplug_survives_an_outage_of_the_host(cloud, local_server, restarts_nova):
+    volume_ids = [plug_volume(cloud, local_server) for _ in range(2)]
+    [number, _] = verify_disks(cloud, local_server, *volume_ids)
+    host, node_name = get_host(cloud, local_server), local_server.get_node_name()
+    with cloud.services.hold_detaches() as is_detach_held:
+        cloud.call_nova("DELETE", f"{local_server.path}/os-volume_attachments/{volume_ids[0]}")
+        wait_until(is_detach_held, "Nova detaches the disk", OPERATION_TIMEOUT)
+        host.stop_process()
+    cloud.wait_for_volume(volume_ids[0])
+    if restarts_nova:
+        cloud.services.restart_compute_service(node_name)
+    start_host(cloud, host)
+    wait_until(lambda: len(list_tokens(cloud, node_name)) == 1, "the disk is detached")
+    verify_disks(cloud, local_server, volume_ids[1])
+    local_server.attach_volume(volume_ids[0])
+    verify_new_boot(cloud, local_server, volume_ids, [number])
 
 
 def test_limits_of_the_manual_reach_the_disk(cloud):

@@ -3,18 +3,20 @@
 import contextlib
 import os
 import tempfile
+import threading
 from collections.abc import Iterator
 from typing import Any
 
 from cinder import coordination, exception
-from cinder.image import image_utils
+from cinder.image import accelerator, image_utils
 from cinder.volume import configuration, driver, volume_types, volume_utils
+from oslo_concurrency import processutils
 from oslo_config import cfg
 from oslo_log import log
 
 from fencevol_openstack import VOLUME_TYPE
 from fencevol_openstack.command import CommandError
-from fencevol_openstack.disks import TRANSIENT_CODES, Disks
+from fencevol_openstack.disks import TRANSIENT_CODES, Disks, log_cleanup_error
 
 GIB = 2**30
 LOG = log.getLogger(__name__)
@@ -28,7 +30,7 @@ OPTIONS = [
         "fencevol_retry_timeout",
         default=600,
         min=0,
-        help="Seconds for which a command is repeated while the cluster does not answer.",
+        help="Seconds for which a command is repeated during an outage, or for a busy disk.",
     ),
 ]
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
@@ -75,8 +77,24 @@ def compute_limits(volume_type_id: str | None, size_gib: int) -> dict[str, int]:
     return limits
 
 
-def get_snapshot_name(snapshot: Any) -> str:
-    return f"{snapshot.volume_name}@{snapshot.name}"
+def get_volume_lock(volume_id: str) -> Any:
+    """Orders a volume's clones, and the replacements of its disk, which move its snapshots."""
+    return coordination.COORDINATOR.get_lock(CLONE_LOCK_PREFIX + volume_id)
+
+
+def convert_raw_file(raw_path: str, image_meta: Any) -> str:
+    """Returns the path of the image. Cinder's conversion would probe the tenant's data."""
+    path, disk_format = raw_path, image_meta["disk_format"]
+    if disk_format != "raw":
+        path = f"{raw_path}.converted"
+        output_format = image_utils.fixup_disk_format(disk_format)
+        options = ["-c"] if output_format == "qcow2" and cfg.CONF.image_compress_on_upload else []
+        processutils.execute(
+            "qemu-img", "convert", "-f", "raw", "-O", output_format, *options, raw_path, path
+        )
+    if image_meta.get("container_format") == "compressed":
+        accelerator.ImageAccel(path, path).compress_img(run_as_root=False)
+    return path
 
 
 @contextlib.contextmanager
@@ -96,6 +114,7 @@ class FencevolDriver(driver.VolumeDriver):  # type: ignore[misc]
         self.disks = Disks(
             self.configuration.fencevol_config, self.configuration.fencevol_retry_timeout
         )
+        self.cleanup_thread = threading.Thread()
 
     @staticmethod
     def get_driver_options() -> list[Any]:
@@ -109,7 +128,15 @@ class FencevolDriver(driver.VolumeDriver):  # type: ignore[misc]
             if error.code not in TRANSIENT_CODES:
                 raise
 
+    def _finish_operations(self) -> None:
+        with log_cleanup_error():
+            Disks(self.disks.config_path, retry_timeout=0).finish_all_operations()
+
     def _update_volume_stats(self) -> None:
+        """Cinder calls this at its start, and then every minute."""
+        if not self.cleanup_thread.is_alive():
+            self.cleanup_thread = threading.Thread(target=self._finish_operations, daemon=True)
+            self.cleanup_thread.start()
         try:
             total_bytes, free_bytes = self.disks.measure_capacity()
         except CommandError as error:
@@ -151,13 +178,13 @@ class FencevolDriver(driver.VolumeDriver):  # type: ignore[misc]
             self.disks.run_command("disk create", volume.name, size=size, if_not_exists=True)
 
     def create_volume_from_snapshot(self, volume: Any, snapshot: Any) -> None:
-        with self._configure_disk(volume, volume.size):
-            self.disks.clone_snapshot(get_snapshot_name(snapshot), volume.name)
+        with self._configure_disk(volume, volume.size), get_volume_lock(snapshot.volume_id):
+            source = self.disks.find_snapshot(snapshot.volume_name, snapshot.name)
+            self.disks.clone_snapshot(source, volume.name)
 
     def create_cloned_volume(self, volume: Any, src_vref: Any) -> None:
         # Cinder's image cache clones a volume without a lock of its own.
-        lock = coordination.COORDINATOR.get_lock(CLONE_LOCK_PREFIX + src_vref.id)
-        with self._configure_disk(volume, volume.size), lock:
+        with self._configure_disk(volume, volume.size), get_volume_lock(src_vref.id):
             self.disks.clone_disk(src_vref.name, volume.name, src_vref.attach_status == "attached")
 
     @classmethod
@@ -170,7 +197,7 @@ class FencevolDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def delete_volume(self, volume: Any) -> None:
         try:
-            self.disks.delete_disk(volume.name)
+            self.disks.delete_volume(volume.name)
         except CommandError as error:
             if error.code == "busy":
                 LOG.warning("Cannot delete %s: %s", volume.name, error)
@@ -182,11 +209,13 @@ class FencevolDriver(driver.VolumeDriver):  # type: ignore[misc]
         return True
 
     def create_snapshot(self, snapshot: Any) -> None:
-        self.disks.run_command("snapshot create", get_snapshot_name(snapshot), if_not_exists=True)
+        with get_volume_lock(snapshot.volume_id):
+            self.disks.create_snapshot(f"{snapshot.volume_name}@{snapshot.name}")
 
     def delete_snapshot(self, snapshot: Any) -> None:
         try:
-            self.disks.run_command("snapshot delete", get_snapshot_name(snapshot), if_exists=True)
+            with get_volume_lock(snapshot.volume_id):
+                self.disks.delete_snapshot(snapshot.volume_name, snapshot.name)
         except CommandError as error:
             if error.code == "busy":
                 LOG.warning("Cannot delete %s: %s", snapshot.name, error)
@@ -197,8 +226,8 @@ class FencevolDriver(driver.VolumeDriver):  # type: ignore[misc]
         return False  # A rollback is atomic.
 
     def revert_to_snapshot(self, context: Any, volume: Any, snapshot: Any) -> None:
-        with self._configure_disk(volume, volume.size):
-            self.disks.run_command("snapshot rollback", get_snapshot_name(snapshot))
+        with self._configure_disk(volume, volume.size), get_volume_lock(volume.id):
+            self.disks.revert_volume(volume.name, snapshot.name, volume.size * GIB)
 
     def copy_image_to_volume(
         self, context: Any, volume: Any, image_service: Any, image_id: str
@@ -209,15 +238,21 @@ class FencevolDriver(driver.VolumeDriver):  # type: ignore[misc]
                 context, image_service, image_id, path, block_size, size=volume.size,
                 run_as_root=False,
             )
-            self.disks.replace_content(volume.name, path)
+            with get_volume_lock(volume.id):
+                self.disks.replace_content(volume.name, path, volume.size * GIB)
 
     def copy_volume_to_image(
         self, context: Any, volume: Any, image_service: Any, image_meta: Any
     ) -> None:
-        with create_raw_file() as path:
-            self.disks.export_content(volume.name, path, image_meta["id"])
+        image_id, disk_format = image_meta["id"], image_meta["disk_format"]
+        image_utils.check_image_conversion_disable(disk_format, "raw", image_id, upload=True)
+        with create_raw_file() as raw_path:
+            self.disks.export_content(volume.name, raw_path)
+            path = convert_raw_file(raw_path, image_meta)
+            # With these arguments, Cinder uploads the file as it is.
             volume_utils.upload_volume(
-                context, image_service, image_meta, path, volume, run_as_root=False
+                context, image_service, {**image_meta, "container_format": "bare"}, path, volume,
+                volume_format=disk_format, run_as_root=False,
             )
 
     def initialize_connection(self, volume: Any, connector: Any, **options: Any) -> dict[str, Any]:

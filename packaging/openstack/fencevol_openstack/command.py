@@ -27,7 +27,8 @@ def parse_error(failure: Any) -> CommandError:
 
 def run_fencevol(command: str, *arguments: str, **options: str | int | bool) -> Any:
     """Returns the command's JSON output. The option `if_exists=True` becomes `--if-exists`."""
-    words = ["fencevol", *command.split(), "--json"]
+    # A command that outlived its service could change a disk after the service's next process.
+    words = ["setpriv", "--pdeathsig=KILL", "fencevol", *command.split(), "--json"]
     for name, value in options.items():
         if value is not False:
             words.append("--" + name.replace("_", "-") + ("" if value is True else f"={value}"))

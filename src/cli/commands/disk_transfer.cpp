@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "cli/commands/disk_commands.h"
 #include "cli/pair_set.h"
+#include "host/disk/catalog/disk_name.h"
 #include "monitor/monitor_admin.h"
 #include "runtime/loop/concurrency.h"
 #include "runtime/loop/reactor.h"
@@ -232,8 +233,10 @@ Task<> delete_incomplete_disk(AdminContext context, std::string name, Duration t
   }
 }
 
-std::string make_temporary_disk_name(EventLoop& loop) {
-  return fmt::format("incomplete-import-{:016x}", loop.get_random());
+std::string make_temporary_disk_name(EventLoop& loop, std::string_view final_name) {
+  const std::string prefix = fmt::format("incomplete-import-{:016x}", loop.get_random());
+  const std::string name = fmt::format("{}-{}", prefix, final_name);
+  return name.size() <= max_disk_name_size ? name : prefix;
 }
 
 }  // namespace fencevol

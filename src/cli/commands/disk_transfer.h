@@ -54,7 +54,8 @@ class DiskTransfer {
 
 // Returns the first ready host if `name` is empty.
 Task<Result<const NodeConfig*>> select_host(AdminContext context, std::string name);
-std::string make_temporary_disk_name(EventLoop& loop);
+// The result ends with `final_name` if that fits, so that a killed command's disk can be found.
+std::string make_temporary_disk_name(EventLoop& loop, std::string_view final_name);
 // A rollback by `force` can discard committed writes, and ends only a transfer that is still open.
 struct VolumeEpoch {
   PairIndex pair{};

@@ -327,7 +327,7 @@ Result<SourceImage> open_raw_image(const ImageOptions& options) {
 Task<Status> create_filled_disk(AdminContext context, const NodeConfig& host, ImageOptions options,
                                 uint64_t size, DiskPolicy policy, Duration timeout,
                                 Function<Task<Status>(Transfer&)> fill) {
-  const std::string temporary_name = make_temporary_disk_name(context.loop);
+  const std::string temporary_name = make_temporary_disk_name(context.loop, options.disk_name);
   Transfer transfer(context.loop, host, options, timeout);
   const Result<VolumeEpoch> epoch =
       co_await create_temporary_disk(context, temporary_name, size, policy, timeout);

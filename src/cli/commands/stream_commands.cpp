@@ -209,7 +209,7 @@ Task<Status> import_full_stream(AdminContext context, StreamImport& transfer, St
   if (!status) {
     co_return status;
   }
-  const std::string temporary_name = make_temporary_disk_name(context.loop);
+  const std::string temporary_name = make_temporary_disk_name(context.loop, disk_name);
   const std::vector<std::string> snapshots{temporary_name + "@" + header.snapshot.name};
   const Result<VolumeEpoch> epoch =
       co_await create_temporary_disk(context, temporary_name, header.size, policy, timeout);
@@ -237,12 +237,13 @@ Task<Status> import_full_stream(AdminContext context, StreamImport& transfer, St
 Task<Status> import_difference(AdminContext context, StreamImport& transfer, StreamHeader header,
                                std::string disk_name, Duration timeout) {
   context.pair.reset();
-  ImportDifferenceRequest request{.snapshot = disk_name + "@" + header.snapshot.name,
-                                  .content_id = header.snapshot.content_id,
-                                  .size = header.size,
-                                  .base_name = header.base->name,
-                                  .base_content_id = header.base->content_id,
-                                  .temporary_name = make_temporary_disk_name(context.loop)};
+  ImportDifferenceRequest request{
+      .snapshot = disk_name + "@" + header.snapshot.name,
+      .content_id = header.snapshot.content_id,
+      .size = header.size,
+      .base_name = header.base->name,
+      .base_content_id = header.base->content_id,
+      .temporary_name = make_temporary_disk_name(context.loop, disk_name)};
   Status status = co_await send_change(context, request, timeout);
   if (status) {
     status = co_await transfer.fill_disk(request.temporary_name);

@@ -7,30 +7,22 @@ may have started without a token, and an alias admits no older process, so the l
 """
 
 import contextlib
-import importlib
-import json
 import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from lxml import etree
-from nova.privsep import path as privileged_path
+from nova.utils import spawn_n
 from nova.virt.libvirt import config, driver
 from nova.virt.libvirt.volume import volume
 from oslo_concurrency import processutils
+from oslo_log import log
 
-from fencevol_openstack import VOLUME_TYPE
-from fencevol_openstack.command import ignore_error, run_fencevol
+from fencevol_openstack import VOLUME_TYPE, swap_completion
+from fencevol_openstack.domain_attachments import SOCKET_PATH, DomainAttachments
 
-# mypy would take an `import libvirt` for the directory packaging/libvirt.
-libvirt: Any = importlib.import_module("libvirt")
-
-# The source of a migration writes the destination's XML, so all hypervisors need the same path.
-SOCKET_PATH = "/run/fencevol/nbd/nbd.sock"
-# Where libvirt-hook finds the tokens of a run.
-METADATA_NAMESPACE = "urn:fencevol:libvirt"
-TOKEN_DIRECTORY = Path("/run/libvirt/fencevol")
+LOG = log.getLogger(__name__)
 
 
 def is_fencevol_volume(connection_info: Any) -> bool:
@@ -44,42 +36,6 @@ def replace_tokens(xml: str, alias: str) -> str:
         if match := re.fullmatch("/[0-9a-f]{16}/(.*)", source.attrib["name"]):
             source.set("name", f"/{alias}/{match[1]}")
     return str(etree.tostring(domain, encoding="unicode"))
-
-
-def attach_disk(alias: str, disk_name: str, is_read_only: bool) -> str:
-    """Returns the token with `alias`, which is created if the domain has none."""
-    listing = run_fencevol("attachments", socket=SOCKET_PATH)
-    entries = [entry for entry in listing if entry["alias"] == alias]
-    if any(entry["disk"] == disk_name for entry in entries):
-        return str(entries[0]["token"])  # An earlier attempt was interrupted.
-    owner = {"token" if entries else "alias": alias}
-    result = run_fencevol("attach", disk_name, socket=SOCKET_PATH, read_only=is_read_only, **owner)
-    return str(result["token"])
-
-
-def detach_disk(alias: str, disk_name: str) -> None:
-    with ignore_error("not_found"):  # libvirt-hook detaches the token when the domain stops.
-        run_fencevol("detach", alias, disk_name, socket=SOCKET_PATH)
-
-
-def store_token(guest: Any, token: str) -> None:
-    """Records the token as libvirt-hook does at a start."""
-    privileged_path.makedirs(str(TOKEN_DIRECTORY))
-    token_path = TOKEN_DIRECTORY / f"{guest.uuid}.json"
-    tokens = json.loads(token_path.read_text()) if token_path.exists() else {}
-    if tokens.get(SOCKET_PATH) != token:
-        tokens[SOCKET_PATH] = token
-        privileged_path.writefile(str(token_path), "w", json.dumps(tokens))
-    run = etree.Element("run", alias=guest.name)
-    for socket_path, socket_token in tokens.items():
-        etree.SubElement(run, "host", socket=socket_path, token=socket_token)
-    guest._domain.setMetadata(
-        libvirt.VIR_DOMAIN_METADATA_ELEMENT,
-        etree.tostring(run, encoding="unicode"),
-        "fencevol",
-        METADATA_NAMESPACE,
-        libvirt.VIR_DOMAIN_AFFECT_LIVE,
-    )
 
 
 def format_disk(disk: Any, format_dom: Any = config.LibvirtConfigGuestDisk.format_dom) -> Any:
@@ -109,11 +65,7 @@ class VolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
         return disk
 
     def disconnect_volume(self, connection_info: Any, instance: Any, force: bool = False) -> None:
-        # libvirt-hook is still retrying a detach that must hand the disk over or permit a restore.
-        with contextlib.suppress(FileNotFoundError):
-            if (TOKEN_DIRECTORY / f"{instance.uuid}.detach").read_text():
-                return
-        detach_disk(instance.name, connection_info["data"]["name"])
+        DomainAttachments.get_shared(self.host, instance.name, instance.uuid).release_disks()
 
     def extend_volume(self, connection_info: Any, instance: Any, requested_size: int) -> int:
         guest = self.host.get_guest(instance)
@@ -126,9 +78,18 @@ class VolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
 
 config.LibvirtConfigGuestDisk.format_dom = format_disk
 driver.VOLUME_DRIVERS[VOLUME_TYPE] = f"{__name__}.VolumeDriver"
+swap_completion.wrap_cinder_calls()
 
 
 class FencevolDriver(driver.LibvirtDriver):  # type: ignore[misc]
+    def init_host(self, host: str) -> None:
+        """Continues the detaches that the previous process was retrying."""
+        super().init_host(host)
+        for guest in self._host.list_guests(only_running=False):
+            attachments = DomainAttachments.get_shared(self._host, guest.name, guest.uuid)
+            if attachments.token_path.exists() or Path(SOCKET_PATH).exists():
+                spawn_n(attachments.release_disks)
+
     def _get_volume_config(self, instance: Any, connection_info: Any, disk_info: Any) -> Any:
         disk = super()._get_volume_config(instance, connection_info, disk_info)
         if is_fencevol_volume(connection_info):
@@ -156,21 +117,45 @@ class FencevolDriver(driver.LibvirtDriver):  # type: ignore[misc]
     ) -> None:
         with self._prepare_hot_plug(new_connection_info, instance) as plugged_info:
             super().swap_volume(context, old_connection_info, plugged_info, instance, *arguments)
+        if is_fencevol_volume(old_connection_info) or is_fencevol_volume(new_connection_info):
+            swap_completion.PIVOTED_CONTEXTS.add(context)
+
+    def _swap_volume(self, guest: Any, disk_dev: str, *arguments: Any) -> None:
+        """After a failure Nova keeps the old volume, so nothing may fail after the pivot."""
+
+        def get_export_name() -> str | None:
+            disk = guest.get_disk(disk_dev)
+            return str(disk.source_name) if disk.source_protocol == "nbd" else None
+
+        old_name = get_export_name()
+        try:
+            super()._swap_volume(guest, disk_dev, *arguments)
+        except Exception:
+            if get_export_name() == old_name:
+                raise
+            LOG.exception("Disk %s of %s has pivoted despite this error", disk_dev, guest.name)
+            self._update_definition(guest, is_from_live_xml=True)
 
     @contextlib.contextmanager
     def _prepare_hot_plug(self, connection_info: Any, instance: Any) -> Iterator[Any]:
         """Yields a copy of `connection_info`, because Nova stores the original beyond this run."""
         guest = self._host.get_guest(instance)
-        if is_fencevol_volume(connection_info) and guest.is_active():
-            data = connection_info["data"]
-            token = attach_disk(guest.name, data["name"], data.get("access_mode") == "ro")
-            try:
-                store_token(guest, token)
-            except Exception:
-                detach_disk(token, data["name"])
-                raise
-            connection_info = {**connection_info, "data": {**data, "hot_plug_token": token}}
-        yield connection_info
-        xml = guest.get_xml_desc(dump_inactive=True, dump_sensitive=True)
-        if SOCKET_PATH in xml:
-            self._host.write_instance_config(replace_tokens(xml, guest.name))
+        attachments = DomainAttachments.get_shared(self._host, guest.name, guest.uuid)
+        with attachments.lock, contextlib.ExitStack() as stack:
+            if is_fencevol_volume(connection_info) and guest.is_active():
+                stack.callback(attachments.release_disks)
+                data = connection_info["data"]
+                is_read_only = data.get("access_mode") == "ro"
+                token = attachments.attach_disk(guest, data["name"], is_read_only)
+                connection_info = {**connection_info, "data": {**data, "hot_plug_token": token}}
+            yield connection_info
+        self._update_definition(guest, is_from_live_xml=False)
+
+    def _update_definition(self, guest: Any, is_from_live_xml: bool) -> None:
+        """Only a soft reboot starts this definition. If that fails, Nova writes a new one."""
+        try:
+            xml = guest.get_xml_desc(dump_inactive=not is_from_live_xml, dump_sensitive=True)
+            if is_from_live_xml or SOCKET_PATH in xml:
+                self._host.write_instance_config(replace_tokens(xml, guest.name))
+        except Exception:
+            LOG.exception("Cannot update the definition of %s", guest.name)
