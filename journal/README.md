@@ -21,6 +21,8 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [loaded-upgrades](loaded-upgrades.md): Upgrades from every release, with crashes throughout the conversion
 - [key-rotation](key-rotation.md): Two keys in one file, and how a handshake names one
 - [disk-move](disk-move.md): Moving a running disk between pairs: the commit point, the clients, fences and `force`
+- [name-claims](name-claims.md): One name for one disk in all pairs: claims, searches and lists beside moves
+- [repair-of-lost-entries](repair-of-lost-entries.md): What the repair derives when both copies of a catalog entry are lost
 - [adding-monitors](adding-monitors.md): Three monitors to five and back, and monitors at other addresses
 - [spares](spares.md): Who assigns a spare, and how the replaced target stays out
 - [slow-targets](slow-targets.md): Excluding a target whose disk, link or reads are far worse than its peer's

@@ -95,5 +95,4 @@ and no copy, which a deletion in the destination also leaves, or would activate 
 
 ## Not built
 
-- A search that finds nothing is repeated once, instead of comparing counters of moves. It misses a disk only if a whole move passes during each of the two searches.
 - An emptied pair cannot leave the configuration. That needs holds outside pair 0, and every command and cold start to skip it.

@@ -454,3 +454,19 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K944](K944-temporary-disk-outlives-its-volume.md): A deleted volume's data remains in a temporary disk
 - [K945](K945-snapshots-block-reimage-and-deletion.md): Snapshots block reimage and deletion, and a migration fails snapshots
 - [K1180](K1180-cinder-outage-reverts-a-retype.md): An outage of Cinder at the end of a retype reverts the volume at the next reboot
+- [K911](K911-disk-hides-snapshot.md): A disk of another pair hides a snapshot
+- [K912](K912-duplicates-after-force.md): After `force`, two disks keep one name
+- [K913](K913-moved-disk-renamed.md): The only copy of a moved disk is renamed as a duplicate
+- [K914](K914-repair-repeats-a-name.md): A repair gives disks of two pairs one name
+- [K915](K915-moving-disk-is-missing.md): A moving disk is omitted, listed twice or not found
+- [K916](K916-stale-client-in-another-pair.md): A stale client continues on a disk in another pair
+- [K917](K917-clone-reads-another-disk.md): After a template's repair, a running clone reads another disk's data
+- [K918](K918-recovered-disk-is-a-snapshot.md): A recovered disk reads as its first snapshot
+- [K919](K919-repair-undoes-zeros.md): A repair turns a clone's saved zeros into the template's data
+- [K920](K920-repair-clears-settings.md): A header's repair silently clears write-through and the limits
+- [K921](K921-unverified-data-stays-unreadable.md): Unverified data of a deleted template cannot be accepted
+- [K1012](K1012-exclusive-size-and-lost-blocks.md): `EXCLUSIVE` is too small after a rollback
+- [K1140](K1140-interrupted-repair-frees-a-template.md): A repair repeats entries, and can free a deleted template
+- [K1170](K1170-snapshot-of-a-restored-duplicate.md): A snapshot's export comes from a restored duplicate, or waits for other pairs
+- [K1171](K1171-repair-unchecks-a-pair.md): `check --repair` makes a healthy pair's names unchecked
+- [K1172](K1172-zeroed-snapshot-stays-a-base.md): After `--zero-lost`, incremental backups differ from their snapshot

@@ -38,7 +38,7 @@ The entry of an empty layer is removed once no open disk has it in its chain. [D
 | A host crashes during a command | Each snapshot, clone or rollback exists whole or not at all. Another host deletes unfinished snapshots, and finishes freeing space |
 | A deletion meets a full store or unreadable data | The snapshot is gone, but its layer stays in the chain. The next deletion of that disk, or a host's restart, tries again |
 | A [map block is lost](../../docs/guide/disaster-recovery.md#lost-blocks) | Its whole range is lost data if the layer has a parent. `check` lists the range for every disk and snapshot that has the layer, also where a later write hides it. `--zero-lost` needs all those names |
-| An entry's catalog page and header are both lost | It returns as `recovered-ID`, in which only its own blocks are readable. Names that need it cannot be opened, `check` reports them, and their layers are kept |
+| An entry's catalog page and header are both lost | It is [derived from the other entries](../repair-of-lost-entries.md) |
 | [`force`](../../docs/guide/disaster-recovery.md) | Every earlier snapshot becomes `unverified`: each block of it, and so of its clones, may have an older or a newer content of its disk. A snapshot's deletion counts as a write to the blocks of the two layers that it merges |
 
 A [snapshot or clone](#layers) is a chain of layers, each with its own extent map. The host

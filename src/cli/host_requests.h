@@ -15,14 +15,15 @@ inline bool is_interruption(const Error& error) {
 
 template <class Request>
 Task<Result<typename Request::Response>> query_host(AdminContext context, Request request,
-                                                    Duration timeout, size_t first_host_index = 0) {
+                                                    Duration timeout, size_t first_host_index = 0,
+                                                    ProbeHandler on_probe = {}) {
   for (int attempt = 1;; ++attempt) {
     const Result<const NodeConfig*> host = co_await find_ready_host(context, first_host_index);
     if (!host) {
       co_return forward_error(host);
     }
-    auto response =
-        co_await call_host(context.loop, (*host)->address, request, timeout, context.pair);
+    auto response = co_await call_host(context.loop, (*host)->address, request, timeout,
+                                       context.pair, on_probe);
     if (response || !is_interruption(response.error()) ||
         response.error().code == ErrorCode::timeout || attempt == max_query_attempt_count) {
       co_return add_error_context((*host)->name, std::move(response));

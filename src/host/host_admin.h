@@ -169,11 +169,13 @@ struct HostAdminCall {
 template <class Request>
 Task<Result<typename Request::Response>> call_host(EventLoop& loop, std::string address,
                                                    Request request, Duration timeout,
-                                                   std::optional<PairIndex> pair = {}) {
+                                                   std::optional<PairIndex> pair = {},
+                                                   ProbeHandler on_probe = {}) {
   const HostAdminCall call{timeout, std::move(request), pair};
   co_return take_alternative<typename Request::Response>(
       co_await call_remote<HostAdminResponse>(loop.get_pair_loop(PairIndex{}),
-                                              Endpoint{address, admin_channel}, call, timeout),
+                                              Endpoint{address, admin_channel}, call, timeout,
+                                              std::move(on_probe)),
       address);
 }
 

@@ -1,6 +1,5 @@
 #include "host/host_admin_service.h"
 
-#include "base/backoff.h"
 #include "base/counters.h"
 #include "base/overloaded.h"
 #include "host/disk/catalog/disk_name.h"
@@ -8,7 +7,6 @@
 namespace fencevol {
 namespace {
 
-constexpr Backoff creation_backoff{2ms, 256ms};
 // Bounds the time for which an unreachable caller keeps a disk or a name locked.
 constexpr Duration probe_timeout = 10s;
 
@@ -39,18 +37,6 @@ Result<HostAdminResponse> make_response(Result<Value> result) {
   return std::move(result).map([](Value&& value) { return HostAdminResponse(std::move(value)); });
 }
 
-// Returns the existing disk that `request` names, or null.
-const std::string* find_disk_name(const HostAdminRequest& request) {
-  return std::visit(
-      [](const auto& alternative) -> const std::string* {
-        if constexpr (requires { alternative.name; }) {
-          return &alternative.name;
-        }
-        return nullptr;
-      },
-      request);
-}
-
 // Returns the snapshots of a request that runs in one pair.
 std::vector<std::string> list_snapshot_names(const HostAdminRequest& request) {
   return std::visit(
@@ -65,29 +51,48 @@ std::vector<std::string> list_snapshot_names(const HostAdminRequest& request) {
       request);
 }
 
-using SnapshotsByPair = std::map<PairIndex, std::vector<std::string>>;
-
-Task<Result<SnapshotsByPair>> group_by_pair(RequestRouter& router,
-                                            std::vector<std::string> snapshots,
-                                            bool may_be_missing) {
+Result<std::vector<std::string>> list_snapshot_disks(const std::vector<std::string>& snapshots) {
   std::vector<std::string> disk_names;
   for (const std::string& text : snapshots) {
     const Result<SnapshotName> name = parse_snapshot_name(text);
     if (!name) {
-      co_return forward_error(name);
+      return forward_error(name);
     }
     disk_names.push_back(name->disk);
   }
-  const std::vector<Result<PairIndex>> pairs = co_await router.find_pairs(disk_names);
+  return disk_names;
+}
+
+// Returns the existing disk of a request for only one, or null.
+const std::string* find_disk_name(const HostAdminRequest& request) {
+  if (const auto* remove = std::get_if<DeleteDisksRequest>(&request)) {
+    return remove->names.size() == 1 ? remove->names.data() : nullptr;
+  }
+  return std::visit(
+      [](const auto& alternative) -> const std::string* {
+        if constexpr (requires { alternative.name; }) {
+          return &alternative.name;
+        }
+        return nullptr;
+      },
+      request);
+}
+
+using DiskAddresses = std::vector<Result<nbd::DiskAddress>>;
+using SnapshotsByPair = std::map<PairIndex, std::vector<std::string>>;
+
+// `disks` has the result of the search for the disk of each of `names`.
+Result<SnapshotsByPair> group_by_pair(const DiskAddresses& disks,
+                                      const std::vector<std::string>& names, bool may_be_missing) {
   SnapshotsByPair groups;
-  for (size_t index = 0; index < pairs.size(); ++index) {
-    if (pairs[index]) {
-      groups[*pairs[index]].push_back(snapshots[index]);
-    } else if (!may_be_missing || pairs[index].error().code != ErrorCode::not_found) {
-      co_return forward_error(pairs[index]);
+  for (size_t index = 0; index < disks.size(); ++index) {
+    if (disks[index]) {
+      groups[disks[index]->pair].push_back(names[index]);
+    } else if (!may_be_missing || disks[index].error().code != ErrorCode::not_found) {
+      return forward_error(disks[index]);
     }
   }
-  co_return groups;
+  return groups;
 }
 
 Result<PairIndex> get_only_pair(const SnapshotsByPair& groups) {
@@ -109,19 +114,7 @@ HostAdminService::HostAdminService(PairTable& pairs)
       pairs_(pairs),
       server_([this](HostAdminCall call, RpcCaller caller) {
         return handle_request(std::move(call), std::move(caller));
-      }) {
-  pairs.set_disk_renamer([this](PairIndex pair, RenameDiskRequest request) {
-    return rename_restored_disk(pair, std::move(request));
-  });
-}
-
-Task<Status> HostAdminService::rename_restored_disk(PairIndex pair, RenameDiskRequest request) {
-  const Cancellation without_caller{[] { return false; }, [](Callback<Status> done) { done({}); }};
-  const std::vector<std::string> names{request.new_name};
-  const Result<HostAdminResponse> response =
-      co_await add_names(pair, request, names, without_caller);
-  co_return response.map([](const HostAdminResponse&) {});
-}
+      }) {}
 
 Status HostAdminService::listen() {
   return server_.listen(context_.loop, {context_.node.address, admin_channel});
@@ -180,20 +173,39 @@ HostAdminService::Answer HostAdminService::handle_request(HostAdminCall call, Rp
 
 HostAdminService::Answer HostAdminService::follow_disk(HostAdminCall call,
                                                        Cancellation cancellation) {
-  const std::string* name = find_disk_name(call.request);
-  if (name == nullptr || call.pair || std::holds_alternative<FindDiskPairRequest>(call.request)) {
+  if (auto* remove = std::get_if<DeleteSnapshotsRequest>(&call.request)) {
+    co_return co_await delete_snapshots(std::move(*remove), cancellation);
+  }
+  const bool is_search = std::holds_alternative<FindDiskPairRequest>(call.request);
+  std::vector<std::string> names = list_snapshot_names(call.request);
+  Result<std::vector<std::string>> disk_names = list_snapshot_disks(names);
+  if (const std::string* name = find_disk_name(call.request);
+      name != nullptr && (!call.pair || is_search)) {
+    disk_names = names = {*name};
+  }
+  if (!disk_names) {
+    co_return forward_error(disk_names);
+  }
+  if (names.empty()) {
     co_return co_await route_request(std::move(call), cancellation);
   }
-  const bool is_passive = std::holds_alternative<DescribeDiskRequest>(call.request) ||
+  const bool is_passive = is_search || std::holds_alternative<DescribeDiskRequest>(call.request) ||
                           std::holds_alternative<ListSnapshotsRequest>(call.request);
   Result<HostAdminResponse> response;
+  DiskAddresses previous_disks;
+  const auto is_same_disk = [](const auto& left, const auto& right) { return *left == *right; };
   do {
     RequestRouter router(pairs_, cancellation);
-    const Result<PairIndex> pair = co_await router.find_pair(*name, is_passive);
-    if (!pair || std::exchange(call.pair, *pair) == *pair) {
-      co_return pair ? response : make_response(pair);
+    const DiskAddresses disks = co_await router.find_disks(*disk_names, is_passive);
+    const Result<PairIndex> pair =
+        group_by_pair(disks, names, /*may_be_missing=*/false).and_then(get_only_pair);
+    if (!pair || is_search) {
+      co_return make_response(pair);
     }
-    response = co_await route_request(call, cancellation);
+    if (std::ranges::equal(std::exchange(previous_disks, disks), disks, is_same_disk)) {
+      break;
+    }
+    response = co_await run_in_pair(*pair, call.request, cancellation);
   } while (!response && pairs_.get_server().get_router().may_have_moved(response.error()));
   co_return response;
 }
@@ -218,44 +230,13 @@ HostAdminService::Answer HostAdminService::route_request(HostAdminCall call,
   if (auto* remove = std::get_if<DeleteDisksRequest>(&request); remove != nullptr && !call.pair) {
     co_return co_await delete_disks(std::move(remove->names), cancellation);
   }
-  if (auto* remove = std::get_if<DeleteSnapshotsRequest>(&request)) {
-    co_return co_await delete_snapshots(std::move(*remove), cancellation);
-  }
-  Result<PairIndex> pair = call.pair.value_or(PairIndex{});
-  if (const std::vector<std::string> snapshots = list_snapshot_names(request); !snapshots.empty()) {
-    RequestRouter router(pairs_, cancellation);
-    pair = (co_await group_by_pair(router, snapshots, /*may_be_missing=*/false))
-               .and_then(get_only_pair);
-  }
-  const bool is_search = std::holds_alternative<FindDiskPairRequest>(request);
-  if (is_search) {
-    RequestRouter router(pairs_, cancellation);
-    pair = co_await router.find_pair(*find_disk_name(request), /*is_passive=*/true);
-  }
-  if (!pair || is_search) {
-    co_return make_response(pair);
-  }
-  if (const auto* create = std::get_if<CreateDisksRequest>(&request)) {
-    co_return co_await add_names(*pair, request, create->names, cancellation);
-  }
-  if (const auto* clone = std::get_if<CloneRequest>(&request)) {
-    co_return co_await add_names(*pair, request, clone->names, cancellation);
-  }
-  if (const auto* import = std::get_if<ImportDifferenceRequest>(&request);
-      import != nullptr && !import->is_commit) {
-    const std::vector<std::string> names{import->temporary_name};
-    co_return co_await add_names(*pair, request, names, cancellation);
-  }
-  if (const auto* rename = std::get_if<RenameDiskRequest>(&request)) {
-    const std::vector<std::string> names{rename->new_name};
-    co_return co_await add_names(*pair, request, names, cancellation);
-  }
+  const PairIndex pair = call.pair.value_or(PairIndex{});
   if (std::holds_alternative<RepairMetadataRequest>(request)) {
-    cancellation.probe_caller = [this, pair = *pair, cancellation](Callback<Status> done) {
+    cancellation.probe_caller = [this, pair, cancellation](Callback<Status> done) {
       probes_.spawn(confirm_repair(pair, cancellation), std::move(done));
     };
   }
-  co_return co_await run_in_pair(*pair, std::move(request), cancellation);
+  co_return co_await run_in_pair(pair, std::move(request), cancellation);
 }
 
 // A repair returns lost disks to the catalog, while it holds all creation locks.
@@ -271,19 +252,18 @@ Task<Status> HostAdminService::confirm_repair(PairIndex pair, Cancellation cance
 HostAdminService::Answer HostAdminService::delete_disks(std::vector<std::string> names,
                                                         Cancellation cancellation) {
   RequestRouter router(pairs_, cancellation);
-  const std::vector<Result<PairIndex>> pairs = co_await router.find_pairs(names);
+  const DiskAddresses pairs = co_await router.find_disks(names);
   std::map<PairIndex, DeleteDisksRequest> requests;
   for (size_t index = 0; index < names.size(); ++index) {
     if (pairs[index]) {
-      requests[*pairs[index]].names.push_back(names[index]);
+      requests[pairs[index]->pair].names.push_back(names[index]);
     }
   }
   std::map<PairIndex, Result<HostAdminResponse>> responses;
   std::vector<Task<Status>> deletions;
   deletions.reserve(requests.size());
   for (auto& [pair, request] : requests) {
-    deletions.push_back(
-        store_result(run_in_pair(pair, std::move(request), cancellation), responses[pair]));
+    deletions.push_back(store_result(run_in_pair(pair, request, cancellation), responses[pair]));
   }
   std::ignore = co_await run_concurrently(std::move(deletions));
 
@@ -302,17 +282,40 @@ HostAdminService::Answer HostAdminService::delete_disks(std::vector<std::string>
   }
   for (const auto& [pair, response] : responses) {
     if (!response) {
-      add_error(pairs_.list_pairs().size() == 1 ? "" : fmt::format("pair {}: ", pair),
-                response.error());
+      const Error part =
+          co_await explain_deletion_error(response.error(), requests[pair].names, cancellation);
+      add_error(pairs_.list_pairs().size() == 1 ? "" : fmt::format("pair {}: ", pair), part);
     }
   }
   co_return error ? tl::unexpected(*error) : Result<HostAdminResponse>();
 }
 
+// A repetition could delete a new disk that has taken the name of a deleted one.
+Task<Error> HostAdminService::explain_deletion_error(Error error, std::vector<std::string> names,
+                                                     Cancellation cancellation) {
+  if (error.code != ErrorCode::not_found || pairs_.list_pairs().size() == 1) {
+    co_return error;
+  }
+  RequestRouter router(pairs_, cancellation);
+  const DiskAddresses disks = co_await router.find_disks(names);
+  const auto remaining = std::ranges::find_if(disks, &Result<nbd::DiskAddress>::has_value);
+  if (remaining == disks.end()) {
+    co_return error;
+  }
+  co_return Error{ErrorCode::busy,
+                  fmt::format("disk '{}' was not deleted, and is now in pair {}; try again",
+                              names[remaining - disks.begin()], (*remaining)->pair)};
+}
+
 HostAdminService::Answer HostAdminService::delete_snapshots(DeleteSnapshotsRequest request,
                                                             Cancellation cancellation) {
   RequestRouter router(pairs_, cancellation);
-  const auto groups = co_await group_by_pair(router, request.snapshots, request.may_be_missing);
+  const Result<std::vector<std::string>> disk_names = list_snapshot_disks(request.snapshots);
+  if (!disk_names) {
+    co_return forward_error(disk_names);
+  }
+  const DiskAddresses disks = co_await router.find_disks(*disk_names);
+  const auto groups = group_by_pair(disks, request.snapshots, request.may_be_missing);
   if (!groups) {
     co_return forward_error(groups);
   }
@@ -328,43 +331,6 @@ HostAdminService::Answer HostAdminService::delete_snapshots(DeleteSnapshotsReque
     }
   }
   co_return HostAdminResponse();
-}
-
-// The DiskManager probes the caller while it holds the creation locks, directly before the change.
-HostAdminService::Answer HostAdminService::add_names(PairIndex pair, HostAdminRequest request,
-                                                     std::vector<std::string> names,
-                                                     Cancellation cancellation) {
-  for (uint64_t retry_count = 0;; ++retry_count) {
-    const auto is_contended = std::make_shared<bool>();
-    const Cancellation with_name_check{
-        cancellation.is_requested, [=, this](Callback<Status> done) {
-          probes_.spawn(confirm_new_names(pair, names, cancellation, is_contended),
-                        std::move(done));
-        }};
-    Result<HostAdminResponse> response = co_await run_in_pair(pair, request, with_name_check);
-    if (!*is_contended) {
-      co_return response;
-    }
-    increment_counter<"host.creation_repeated">();
-    co_await sleep_for(context_.loop,
-                       creation_backoff.get_delay(retry_count, context_.loop.get_random()));
-  }
-}
-
-Task<Status> HostAdminService::confirm_new_names(PairIndex pair, std::vector<std::string> names,
-                                                 Cancellation cancellation,
-                                                 std::shared_ptr<bool> is_contended) {
-  RequestRouter router(pairs_, cancellation);
-  const Result<bool> is_checked = co_await router.claim_names(pair, std::move(names));
-  if (!is_checked) {
-    co_return forward_error(is_checked);
-  }
-  if (!*is_checked) {
-    *is_contended = true;
-    co_return make_error(ErrorCode::busy, "another pair is creating disks");
-  }
-  co_return co_await await_callback<Status>(
-      [&](auto done) { cancellation.probe_caller(std::move(done)); });
 }
 
 HostAdminService::Answer HostAdminService::run_in_pair(PairIndex index, HostAdminRequest request,
@@ -402,6 +368,10 @@ void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAd
   const Cancellation scan_cancellation{
       [this, cancellation] { return pairs_.is_stopping() || cancellation.is_requested(); },
       cancellation.probe_caller};
+  // No disk moves in a cluster with one pair.
+  const Cancellation list_cancellation{
+      scan_cancellation.is_requested,
+      pairs_.list_pairs().size() > 1 ? cancellation.probe_caller : nullptr};
   const auto finish_scan = [this, finish](auto result) {
     if (!result && pairs_.is_stopping() && result.error().code == ErrorCode::timeout) {
       result = make_error(ErrorCode::unavailable, "{} stopped during the request; run it again",
@@ -436,12 +406,14 @@ void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAd
             disks.describe_disk(std::move(query.name), finish_scan, scan_cancellation);
           },
           [&](ListDisksRequest&) {
-            disks.list_disks([finish](Result<std::vector<DiskInfo>> list) {
-              if (list) {
-                std::erase_if(*list, std::mem_fn(&DiskInfo::is_incoming));
-              }
-              finish(std::move(list));
-            });
+            disks.list_disks(
+                [finish](Result<std::vector<DiskInfo>> list) {
+                  if (list) {
+                    std::erase_if(*list, std::mem_fn(&DiskInfo::is_incoming));
+                  }
+                  finish(std::move(list));
+                },
+                list_cancellation);
           },
           [&](CheckMetadataRequest&) { disks.check_metadata(finish_scan, scan_cancellation); },
           [&](RepairMetadataRequest& repair) {
@@ -469,7 +441,7 @@ void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAd
             disks.list_snapshots(std::move(list), finish_scan, scan_cancellation);
           },
           [&](ListDiskUsageRequest& list) {
-            disks.list_disk_usage(std::move(list), finish_scan, scan_cancellation);
+            disks.list_disk_usage(std::move(list), finish_scan, list_cancellation);
           },
           [](FindDiskPairRequest&) {},
           [](MoveDiskRequest&) {},

@@ -33,14 +33,11 @@ class HostAdminService {
   Answer route_request(HostAdminCall call, Cancellation cancellation);
   Answer release_disk(std::string name, Cancellation cancellation);
   Answer delete_disks(std::vector<std::string> names, Cancellation cancellation);
+  // Returns `error` of the deletion of `names`, unless it wrongly says that one does not exist.
+  Task<Error> explain_deletion_error(Error error, std::vector<std::string> names,
+                                     Cancellation cancellation);
   Answer delete_snapshots(DeleteSnapshotsRequest request, Cancellation cancellation);
-  // Runs `request`, which adds `names` to the catalog of `pair`, unless another pair has one.
-  Answer add_names(PairIndex pair, HostAdminRequest request, std::vector<std::string> names,
-                   Cancellation cancellation);
-  Task<Status> rename_restored_disk(PairIndex pair, RenameDiskRequest request);
   Task<Status> confirm_repair(PairIndex pair, Cancellation cancellation);
-  Task<Status> confirm_new_names(PairIndex pair, std::vector<std::string> names,
-                                 Cancellation cancellation, std::shared_ptr<bool> is_contended);
   Answer run_in_pair(PairIndex index, HostAdminRequest request, Cancellation cancellation);
   void start_disk_request(const nbd::PairReference& pair, HostAdminRequest request,
                           const Cancellation& cancellation, ResponseCallback done);

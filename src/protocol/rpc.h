@@ -18,18 +18,30 @@ struct RpcProbe {};
 template <class Response>
 inline constexpr bool has_probes = std::is_convertible_v<RpcProbe, Response>;
 
+// Each echo waits for its task. If it is null, the caller echoes at once.
+using ProbeHandler = std::function<Task<>()>;
+
+template <class Response, class Request>
+Task<> echo_probe(Connection<Response, Request>& connection, const ProbeHandler& on_probe) {
+  if (on_probe) {
+    co_await on_probe();
+  }
+  connection.send(Request{});
+}
+
 template <class Response, class Request>
 Task<Result<Response>> call_remote(EventLoop& loop, Endpoint endpoint, Request request,
-                                   Duration timeout) {
+                                   Duration timeout, ProbeHandler on_probe = {}) {
   std::unique_ptr<Connection<Result<Response>, Request>> connection;
   std::unique_ptr<Timer> timer;
+  TaskScope echoes;
   co_return co_await await_callback<Result<Response>>([&](auto done) {
     connection = std::make_unique<Connection<Result<Response>, Request>>(
         loop.connect(endpoint),
         [&, done](Result<Response>& response) {
           if constexpr (has_probes<Response>) {
             if (response && std::holds_alternative<RpcProbe>(*response)) {
-              connection->send(Request{});
+              echoes.spawn(echo_probe(*connection, on_probe));
               return;
             }
           }

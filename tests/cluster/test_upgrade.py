@@ -21,8 +21,8 @@ def verify_disks(host):
     run_qemu_io(host, "second", "read -P 3 0 3M", "read -P 0 3M 61M")
 
 
-def install_fixture(cluster, name):
-    cluster.start_cluster(store_size="32M")
+def install_fixture(cluster, name, **options):
+    cluster.start_cluster(store_size="32M", **options)
     cluster.cut_power(cluster.nodes)
     for node in cluster.nodes:
         shutil.rmtree(node.directory / "data")
@@ -55,6 +55,23 @@ def test_cluster_of_an_earlier_release_keeps_its_data(unstarted_cluster, release
         result = cluster.try_cli("check", "--repair", "--accept-unverified", "first", "second")
         assert "accepted 5 unverified extents of disk 'first'" in result.stdout, result.stderr
     verify_disks(cluster.hosts[1])
+
+
+def test_clone_accepts_the_unverified_data_of_its_deleted_template(unstarted_cluster):
+    cluster = unstarted_cluster
+    install_fixture(cluster, "0.1.0")
+    cluster.reopen_cluster()
+    cluster.run_cli("snapshot", "create", "first@v1")
+    cluster.run_cli("disk", "clone", "first@v1", "vm")
+    cluster.run_cli("snapshot", "delete", "first@v1")
+    cluster.run_cli("disk", "delete", "first")
+    cluster.wait_for_health("redundant")
+    cluster.cut_power(cluster.nodes)
+    for node in [*cluster.monitors, cluster.targets[1], *cluster.hosts]:
+        node.start_process()
+    cluster.run_cli("force", "target-1", "--accept-data-loss")
+    cluster.try_cli("check", "--repair", "--accept-unverified", "vm")  # One target is down.
+    run_qemu_io(cluster.hosts[1], "vm", "read -P 1 0 4M")
 
 
 def test_cluster_of_release_0_2_0_becomes_pair_0(unstarted_cluster):

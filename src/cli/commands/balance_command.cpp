@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cli/commands/disk_commands.h"
+#include "cli/disk_lists.h"
 #include "cli/disk_placement.h"
 #include "cli/host_requests.h"
 #include "cli/pair_set.h"
@@ -103,8 +104,7 @@ class PairBalancer {
       co_return forward_error(activities);
     }
     usages_ = co_await fetch_pair_usages(pairs_);
-    const auto lists = co_await pairs_.call_each_pair<std::vector<DiskInfo>>(
-        [](AdminContext pair) { return query_host(pair, ListDisksRequest{}, request_timeout); });
+    const auto lists = co_await list_all_disks(pairs_, request_timeout);
     if (Status status = pairs_.combine_errors(lists); !status) {
       co_return status;
     }

@@ -6,6 +6,7 @@
 
 #include "cli/commands/disk_commands.h"
 #include "cli/commands/metadata_repair_command.h"
+#include "cli/commands/name_check.h"
 #include "cli/pair_set.h"
 #include "host/disk/repair/block_kind.h"
 #include "monitor/monitor_admin.h"
@@ -330,7 +331,8 @@ void print_scrub_text(const Json& output) {
 }
 
 Status print_reports(const char* command, const PairSet& pairs,
-                     const std::vector<Result<Json>>& reports, void (*print_output)(const Json&)) {
+                     const std::vector<Result<Json>>& reports, void (*print_output)(const Json&),
+                     const Json& cluster_report = Json::object()) {
   Json output = pairs.merge_reports(reports);
   Status status = pairs.combine_errors(reports);
   if (output.is_null()) {
@@ -338,6 +340,9 @@ Status print_reports(const char* command, const PairSet& pairs,
   }
   if (!status) {
     output["problems"].push_back(status.error().message);
+  }
+  for (const auto& [key, values] : cluster_report.items()) {
+    output[key].insert(output[key].end(), values.begin(), values.end());
   }
   print_output(output);
   return report_problems(command, output["problems"].get<std::vector<std::string>>());
@@ -348,24 +353,33 @@ Status print_reports(const char* command, const PairSet& pairs,
 Task<Status> check_cluster(AdminContext context, CheckOptions options, OutputFormat format,
                            Duration timeout) {
   const PairSet pairs = co_await discover_targets(context);
-  std::map<PairIndex, std::vector<std::string>> zeroed_disks;
-  for (const std::string& name : options.zeroed_disks) {
-    Result<PairIndex> pair = PairIndex{};
-    if (pairs.get_count() > 1) {
-      pair = co_await find_disk_pair(context, name, timeout);
+  std::vector<CheckOptions> pair_options(pairs.get_count(), options);
+  for (const auto names : {&CheckOptions::zeroed_disks, &CheckOptions::accepted_disks}) {
+    for (size_t index = 0; pairs.get_count() > 1 && index < (options.*names).size(); ++index) {
+      const std::string& name = (options.*names)[index];
+      const Result<PairIndex> pair = co_await find_disk_pair(context, name, timeout);
+      if (!pair) {
+        co_return forward_error(pair);
+      }
+      for (uint32_t other = 0; other < pairs.get_count(); ++other) {
+        if (other != to_integer(*pair)) {
+          std::erase(pair_options[other].*names, name);
+        }
+      }
     }
-    if (!pair) {
-      co_return forward_error(pair);
-    }
-    zeroed_disks[*pair].push_back(name);
   }
   const auto reports = co_await pairs.call_each_pair<Json>([&](AdminContext pair) {
-    options.zeroed_disks = zeroed_disks[pair.cluster.pair];
+    options = pair_options[to_integer(pair.cluster.pair)];
     return (pairs.get_count() == 1 ? check_pair : check_one_of_several_pairs)(pair, options,
                                                                               timeout);
   });
+  Json name_report = Json::object();
+  if (pairs.combine_errors(reports)) {
+    name_report = co_await check_names(pairs, options.repairs, timeout);
+  }
   co_return print_reports("check", pairs, reports,
-                          format == OutputFormat::json ? print_json : print_check_text);
+                          format == OutputFormat::json ? print_json : print_check_text,
+                          name_report);
 }
 
 Task<Status> scrub_targets(AdminContext context, OutputFormat format, Duration timeout) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "cli/disk_lists.h"
 #include "cli/disk_placement.h"
 #include "cli/host_requests.h"
 #include "cli/pair_set.h"
@@ -27,13 +28,13 @@ Task<Result<std::vector<DiskInfo>>> make_empty_list() {
   co_return std::vector<DiskInfo>();
 }
 
-// An unavailable pair fails early, unless it is the only one. If `selection` is given, the lists of
-// the other pairs are empty.
+// An unavailable pair fails early, unless it is the only one. The lists of the pairs outside
+// `selection` are empty.
 Task<DiskLists> fetch_disk_lists(const PairSet& pairs, Duration timeout,
-                                 const std::set<PairIndex>* selection = nullptr) {
+                                 const std::set<PairIndex>& selection) {
   return pairs.call_each_pair<std::vector<DiskInfo>>(
-      [&pairs, timeout, selection](AdminContext pair) {
-        if (selection != nullptr && !selection->contains(pair.cluster.pair)) {
+      [&pairs, timeout, &selection](AdminContext pair) {
+        if (!selection.contains(pair.cluster.pair)) {
           return make_empty_list();
         }
         return pairs.get_count() > 1 ? fetch_disks_if_serving(pair, timeout)
@@ -54,7 +55,7 @@ Task<Status> check_names_are_free(const PairSet& pairs, const std::vector<std::s
     }
   }
   const std::set<PairIndex> candidates = co_await pairs.find_candidates(names);
-  const DiskLists lists = co_await fetch_disk_lists(pairs, timeout, &candidates);
+  const DiskLists lists = co_await fetch_disk_lists(pairs, timeout, candidates);
   for (size_t index = 0; index < lists.size(); ++index) {
     for (const DiskInfo& disk : lists[index].value_or(std::vector<DiskInfo>())) {
       if (new_names.contains(disk.name)) {
@@ -207,7 +208,7 @@ Task<Result<PairIndex>> find_disk_pair(AdminContext context, std::string name, D
 
 Task<Status> print_disks(AdminContext context, OutputFormat format, Duration timeout) {
   const PairSet pairs = co_await discover_pairs(context);
-  const DiskLists lists = co_await fetch_disk_lists(pairs, timeout);
+  const DiskLists lists = co_await list_all_disks(pairs, timeout);
   if (std::ranges::none_of(lists, [](const auto& list) { return list.has_value(); })) {
     co_return pairs.combine_errors(lists);
   }

@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "cli/commands/disk_commands.h"
+#include "cli/disk_lists.h"
 #include "cli/host_requests.h"
 #include "cli/pair_set.h"
 
@@ -29,9 +30,7 @@ Task<Result<UsageList>> fetch_pair_usage(AdminContext pair, ListDiskUsageRequest
   if (const Status status = co_await wait_until_pair_serves(pair); !status) {
     co_return forward_error(status);
   }
-  // A host has one data thread, so each pair is measured by another host.
-  const size_t host_index = request.measures_stored_bytes ? to_integer(pair.cluster.pair) : 0;
-  co_return co_await query_host(pair, std::move(request), timeout, host_index);
+  co_return co_await query_host(pair, std::move(request), timeout);
 }
 
 Task<HostsByDisk> fetch_open_hosts(AdminContext context) {
@@ -103,9 +102,7 @@ Task<Status> delete_existing_disk(AdminContext context, const NodeConfig& host, 
 
 Task<Status> print_disk_usage(AdminContext context, OutputFormat format, Duration timeout) {
   const PairSet pairs = co_await discover_pairs(context);
-  const auto lists = co_await pairs.call_each_pair<UsageList>([timeout](AdminContext pair) {
-    return fetch_pair_usage(pair, {.measures_stored_bytes = true}, /*is_selected=*/true, timeout);
-  });
+  const auto lists = co_await measure_all_disks(pairs, timeout);
   if (std::ranges::none_of(lists, [](const auto& list) { return list.has_value(); })) {
     co_return pairs.combine_errors(lists);
   }

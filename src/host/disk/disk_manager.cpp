@@ -48,8 +48,10 @@ struct Inspection {
 
 class DiskManagerImpl final : public DiskManager {
  public:
-  DiskManagerImpl(const NodeContext& context, Volume& volume)
-      : volume_(volume), store_(context, volume) {
+  DiskManagerImpl(const NodeContext& context, Volume& volume, OtherPairsChecker check_other_pairs)
+      : volume_(volume),
+        store_(context, volume),
+        names_(store_, catalog_, std::move(check_other_pairs)) {
     volume_.set_probe_handler([this](const AdvisoryResource& resource, Callback<> answer) {
       handle_probe(resource, std::move(answer));
     });
@@ -78,8 +80,15 @@ class DiskManagerImpl final : public DiskManager {
 
   void rename_disk(std::string name, std::string new_name, Callback<Status> done,
                    Cancellation cancellation) override {
+    start_request(maintenance_.rename_disk(std::move(name), std::move(new_name),
+                                           /*is_recovery=*/false, std::move(cancellation)),
+                  std::move(done));
+  }
+
+  void rename_restored_disk(std::string name, std::string new_name,
+                            Callback<Status> done) override {
     start_request(
-        maintenance_.rename_disk(std::move(name), std::move(new_name), std::move(cancellation)),
+        maintenance_.rename_disk(std::move(name), std::move(new_name), /*is_recovery=*/true, {}),
         std::move(done));
   }
 
@@ -99,21 +108,24 @@ class DiskManagerImpl final : public DiskManager {
     start_request(describe_disk(std::move(name), std::move(cancellation)), std::move(done));
   }
 
-  void list_disks(Callback<Result<std::vector<DiskInfo>>> done) override {
-    start_request(list_disks(), std::move(done));
+  void list_disks(Callback<Result<std::vector<DiskInfo>>> done,
+                  Cancellation cancellation) override {
+    start_request(list_disks(std::move(cancellation)), std::move(done));
   }
 
   void find_disk(std::string name, Callback<Result<DiskInfo>> done) override {
-    start_request(find_disk(catalog_, std::move(name)), std::move(done));
+    start_request(find_disk(std::move(name)), std::move(done));
   }
 
-  void find_disk_passively(std::string name, Callback<Result<DiskInfo>> done) override {
-    start_request(find_disk(inspection_.catalog, std::move(name)), std::move(done));
+  void read_name_entry(std::string name, bool is_passive,
+                       Callback<Result<NameEntry>> done) override {
+    start_request((is_passive ? inspection_.catalog : catalog_).read_name_entry(std::move(name)),
+                  std::move(done));
   }
 
   void check_names_are_free(std::vector<std::string> names, bool may_wait,
                             Callback<Status> done) override {
-    start_request(maintenance_.check_names_are_free(std::move(names), may_wait), std::move(done));
+    start_request(names_.check_names_are_free(std::move(names), may_wait), std::move(done));
   }
 
   void create_snapshots(CreateSnapshotsRequest request, Callback<Result<SnapshotCreation>> done,
@@ -341,8 +353,9 @@ class DiskManagerImpl final : public DiskManager {
     co_return {};
   }
 
-  Task<Result<std::vector<DiskInfo>>> list_disks() {
-    const Result<std::vector<CatalogEntry>> entries = co_await inspection_.catalog.list_entries();
+  Task<Result<std::vector<DiskInfo>>> list_disks(Cancellation cancellation) {
+    const Result<std::vector<CatalogEntry>> entries =
+        co_await inspection_.catalog.list_entries_with_other_pairs(std::move(cancellation));
     if (!entries) {
       co_return forward_error(entries);
     }
@@ -378,14 +391,13 @@ class DiskManagerImpl final : public DiskManager {
   Task<Result<RepairReport>> run_repair(RepairOptions options, Cancellation cancellation) {
     Result<RepairReport> report = co_await repair_.run_repair(options, std::move(cancellation));
     if (report && options.is_cache_only) {
-      std::ranges::transform(open_disks_.list_disks(), std::back_inserter(report->open_disk_ids),
-                             &DiskInfo::id);
+      report->open_disk_ids = open_disks_.list_used_ids();
     }
     co_return report;
   }
 
-  static Task<Result<DiskInfo>> find_disk(Catalog& catalog, std::string name) {
-    const Result<CatalogEntry> entry = co_await catalog.find_export(name);
+  Task<Result<DiskInfo>> find_disk(std::string name) {
+    const Result<CatalogEntry> entry = co_await catalog_.find_export(name);
     co_return entry.map([&](const CatalogEntry& found) { return get_export_info(found, name); });
   }
 
@@ -549,6 +561,7 @@ class DiskManagerImpl final : public DiskManager {
   Volume& volume_;
   MetadataStore store_;
   Catalog catalog_{store_};
+  NameClaims names_;
   ExtentStamps stamps_{store_};
   Reservations reservations_{store_, stamps_};
   ExtentAllocator allocator_{store_, reservations_};
@@ -564,7 +577,7 @@ class DiskManagerImpl final : public DiskManager {
   const LayerContext layer_context_{store_, catalog_,    map_,
                                     io_,    open_disks_, cleanup_cancellation_};
   LayerCollector collector_{layer_context_, foreign_data_};
-  DiskMaintenance maintenance_{layer_context_, summaries_, collector_};
+  DiskMaintenance maintenance_{layer_context_, summaries_, collector_, names_};
   SnapshotMaintenance snapshots_{layer_context_, maintenance_, collector_, foreign_data_};
   MetadataRepair repair_{store_,        catalog_,   reservations_, stamps_,
                          foreign_data_, summaries_, maintenance_,  writers_};
@@ -584,8 +597,9 @@ class DiskManagerImpl final : public DiskManager {
 
 }  // namespace
 
-std::unique_ptr<DiskManager> create_disk_manager(const NodeContext& context, Volume& volume) {
-  return std::make_unique<DiskManagerImpl>(context, volume);
+std::unique_ptr<DiskManager> create_disk_manager(const NodeContext& context, Volume& volume,
+                                                 OtherPairsChecker check_other_pairs) {
+  return std::make_unique<DiskManagerImpl>(context, volume, std::move(check_other_pairs));
 }
 
 }  // namespace fencevol

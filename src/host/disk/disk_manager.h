@@ -15,6 +15,8 @@
 #include "host/disk/access/client_traits.h"
 #include "host/disk/access/read_set.h"
 #include "host/disk/catalog/disk_usage.h"
+#include "host/disk/catalog/name_claim.h"
+#include "host/disk/catalog/name_entry.h"
 #include "host/disk/catalog/snapshot_requests.h"
 #include "host/disk/disk_limits.h"
 #include "host/disk/disk_range.h"
@@ -242,7 +244,7 @@ struct RepairOptions {
   std::vector<std::string> zeroed_disks;  // The lost data of these disks becomes zeros.
   // A data shard's copy of a stamp block counts as lost if it is unavailable.
   bool allows_degraded = false;
-  // Those of every host. A disk whose id is lost keeps it if it is open.
+  // Those of every host, with the layers of their chains. Each keeps its id if its entry is lost.
   std::vector<uint64_t> open_disk_ids;
   std::vector<std::string> accepted_disks;  // See repair/unverified_data.h.
 };
@@ -282,6 +284,10 @@ class DiskManager {
   // Atomic. Fails with ErrorCode::busy if a host has the disk open.
   virtual void rename_disk(std::string name, std::string new_name, Callback<Status> done,
                            Cancellation cancellation = {}) = 0;
+  // The same for a duplicate that `force` has restored, also in a closed pair.
+  virtual void rename_restored_disk(std::string name, std::string new_name, Callback<Status> done) {
+    rename_disk(std::move(name), std::move(new_name), std::move(done));
+  }
   // A change fails with ErrorCode::busy if a host has the disk open.
   virtual void set_policy(std::string name, DiskSettings settings, Callback<Status> done,
                           Cancellation cancellation = {}) = 0;
@@ -290,11 +296,14 @@ class DiskManager {
                           Cancellation cancellation = {}) = 0;
   virtual void describe_disk(std::string name, Callback<Result<DiskDescription>> done,
                              Cancellation cancellation = {}) = 0;
-  virtual void list_disks(Callback<Result<std::vector<DiskInfo>>> done) = 0;
+  // This and list_disk_usage() scan as Catalog::list_entries_with_other_pairs() does.
+  virtual void list_disks(Callback<Result<std::vector<DiskInfo>>> done,
+                          Cancellation cancellation = {}) = 0;
   // This, describe_disk() and the opens also take a snapshot's name.
   virtual void find_disk(std::string name, Callback<Result<DiskInfo>> done) = 0;
-  // I24: the same for an inspection, whose wait for a lock gets no host fenced.
-  virtual void find_disk_passively(std::string name, Callback<Result<DiskInfo>> done) = 0;
+  // I24: with `is_passive`, its wait for a lock gets no host fenced.
+  virtual void read_name_entry(std::string name, bool is_passive,
+                               Callback<Result<NameEntry>> done) = 0;
   // Searches under the creation locks, and fails with ErrorCode::already_exists if it finds one of
   // `names`. Fails with ErrorCode::busy if such a lock is taken, unless `may_wait` is set.
   // Without names, it takes all creation locks. It commits every earlier deletion and rename.
@@ -373,6 +382,7 @@ class DiskManager {
 };
 
 // The manager is usable at once; requests wait until it has set up its journal.
-std::unique_ptr<DiskManager> create_disk_manager(const NodeContext& context, Volume& volume);
+std::unique_ptr<DiskManager> create_disk_manager(const NodeContext& context, Volume& volume,
+                                                 OtherPairsChecker check_other_pairs = {});
 
 }  // namespace fencevol

@@ -62,6 +62,8 @@ class ClientRegistry {
                                  Callback<Callback<Status>> probe_disk) const;
   // Whether `client` may have used an earlier host process, whose file no evidence has verified.
   bool may_lack_record(const ProcessIdentity& client) const;
+  // Whether this process has found no valid file, and no evidence has replaced it yet.
+  bool is_file_lost() const { return !file_status_; }
   // Whether check_client() would accept `client` after a disk `name` has moved here with it.
   bool accepts_moved_client(const ProcessIdentity& client, const std::string& name) const;
   // `registry` is this host's for another pair, from which a disk or its name may have come.

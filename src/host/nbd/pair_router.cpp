@@ -8,6 +8,18 @@ namespace {
 // A pair that a search waits for may have been a candidate only because a monitor was recovering.
 constexpr Duration lookup_interval = 1s;
 constexpr Duration settlement_poll_interval = 10ms;
+// R3: a search that has found the disk waits this long for a second one in another candidate.
+constexpr Duration duplicate_timeout = 250ms;
+
+std::vector<DiskAddress> list_ordinary_disks(const std::map<PairIndex, NameEntry>& answers) {
+  std::vector<DiskAddress> disks;
+  for (const auto& [pair, entry] : answers) {
+    if (entry.disk_id != 0 && !entry.unsettled_move) {
+      disks.push_back({pair, entry.disk_id});
+    }
+  }
+  return disks;
+}
 
 }  // namespace
 
@@ -21,87 +33,180 @@ PairServer& PairRouter::add_pair(std::unique_ptr<PairServer> pair) {
   return *pairs_.emplace_back(std::move(pair));
 }
 
-Task<Result<PairReference>> PairRouter::find_pair(std::string name, bool is_passive,
-                                                  std::vector<PairIndex>* awaited_pairs) {
-  if (const Status status = co_await wait_for_pair_count(); pairs_.size() == 1) {
-    co_return status.map([this] { return pairs_.front()->acquire_reference(); });
-  }
-  std::vector<PairIndex> unreported_pairs;
-  std::vector<PairIndex>& awaited = awaited_pairs != nullptr ? *awaited_pairs : unreported_pairs;
-  Result<PairReference> pair = co_await find_literal_name(name, is_passive, awaited);
-  const size_t separator = name.rfind('@');
-  if (pair || pair.error().code != ErrorCode::not_found || separator == std::string::npos) {
-    co_return pair;
-  }
-  Result<PairReference> disk_pair =
-      co_await find_literal_name(name.substr(0, separator), is_passive, awaited);
-  co_return disk_pair || disk_pair.error().code != ErrorCode::not_found ? disk_pair : pair;
+Task<Result<PairReference>> PairRouter::find_pair(std::string name, bool is_passive) {
+  const Result<DiskAddress> disk = co_await find_disk(std::move(name), is_passive);
+  co_return disk.map(
+      [this](const DiskAddress& address) { return get_pair(address.pair).acquire_reference(); });
 }
 
-Task<Result<PairReference>> PairRouter::find_literal_name(std::string name, bool is_passive,
-                                                          std::vector<PairIndex>& awaited_pairs) {
-  // A search misses a disk that moves wholly between its reads of the two pairs.
-  bool has_missed = false;
+Task<Result<DiskAddress>> PairRouter::find_disk(std::string name, bool is_passive,
+                                                std::vector<PairIndex>* awaited_pairs) {
+  if (const Status status = co_await wait_for_pair_count(); pairs_.size() == 1) {
+    co_return status.map([] { return DiskAddress{}; });
+  }
+  std::vector<PairIndex> unreported_pairs;
+  Search search{name, is_passive, false,
+                awaited_pairs != nullptr ? *awaited_pairs : unreported_pairs};
+  const size_t separator = name.rfind('@');
+  std::vector<Task<Result<DiskAddress>>> searches;
+  searches.push_back(find_literal_name(search));
+  if (separator != std::string::npos) {
+    searches.push_back(wait_for_snapshot(name, is_passive));
+  }
+  Result<DiskAddress> disk = co_await race_tasks(std::move(searches));
+  if (disk || disk.error().code != ErrorCode::not_found || separator == std::string::npos) {
+    co_return disk;
+  }
+  search.name.resize(separator);
+  Result<DiskAddress> owner = co_await find_literal_name(search);
+  co_return owner || owner.error().code != ErrorCode::not_found ? owner : disk;
+}
+
+// R3: no new disk takes a snapshot's name, so a snapshot need not wait for an unavailable pair.
+Task<Result<DiskAddress>> PairRouter::wait_for_snapshot(std::string name, bool is_passive) {
+  std::vector<PairIndex> awaited_pairs;
+  const Search search{name.substr(0, name.rfind('@')), is_passive, false, awaited_pairs};
   while (true) {
-    awaited_pairs.clear();
-    const std::vector<PairIndex> candidates = co_await find_candidates(name);
-    std::vector<Task<SearchResult>> tasks;
-    tasks.push_back(search_pairs(candidates, name, is_passive, awaited_pairs));
-    tasks.push_back(wait_for_other_candidates(name, candidates));
-    SearchResult result = co_await race_tasks(std::move(tasks));
-    const bool is_miss = result && !*result && result->error().code == ErrorCode::not_found;
-    const bool had_missed = std::exchange(has_missed, is_miss);
-    if (result && (!is_miss || had_missed || candidates.empty())) {
-      co_return std::move(*result);
+    co_await sleep_for(loop_, lookup_interval);
+    const Result<DiskAddress> disk = co_await find_literal_name(search);
+    if (!disk) {
+      continue;
+    }
+    const PairReference pair = get_pair(disk->pair).acquire_reference();
+    if (const auto entry = co_await pair->read_name_entry(name, is_passive);
+        entry && entry->is_snapshot) {
+      co_return disk;
     }
   }
 }
 
+Task<Result<DiskAddress>> PairRouter::find_literal_name(Search search) {
+  Result<std::vector<DiskAddress>> disks = co_await find_name_owners(search);
+  // The check of the names renames all of several restored disks.
+  while (disks && disks->size() > 1 &&
+         std::ranges::none_of(*disks, std::bind_front(&PairRouter::is_checked, this))) {
+    co_await sleep_for(loop_, settlement_poll_interval);
+    disks = co_await find_name_owners(search);
+  }
+  co_return disks.and_then([&](const std::vector<DiskAddress>& owners) -> Result<DiskAddress> {
+    const std::vector<DiskAddress> current = select_current_disks(owners);
+    if (current.empty()) {
+      return make_error(ErrorCode::not_found, "disk '{}' does not exist", search.name);
+    }
+    if (current.size() > 1) {
+      return make_error(
+          ErrorCode::corruption,
+          "pairs {} and {} both have a disk '{}'; `fencevol check --repair` renames them",
+          current[0].pair, current[1].pair, search.name);
+    }
+    return current.front();
+  });
+}
+
+std::vector<DiskAddress> PairRouter::select_current_disks(std::vector<DiskAddress> disks) const {
+  const auto has_checked_pair = std::bind_front(&PairRouter::is_checked, this);
+  if (std::ranges::any_of(disks, has_checked_pair)) {
+    std::erase_if(disks, std::not_fn(has_checked_pair));
+  }
+  return disks;
+}
+
+Task<Result<std::vector<DiskAddress>>> PairRouter::list_name_owners(std::string name) {
+  std::vector<PairIndex> awaited_pairs;
+  const Search search{std::move(name), /*is_passive=*/true, /*needs_all_answers=*/true,
+                      awaited_pairs};
+  co_return co_await find_name_owners(search);
+}
+
+// A disk that moves between the answers of two pairs is in neither, or in both. Two equal sets of
+// answers were all true at the instant between them.
+Task<Result<std::vector<DiskAddress>>> PairRouter::find_name_owners(Search search) {
+  std::optional<Answers> previous_answers;
+  while (true) {
+    search.awaited_pairs.clear();
+    const std::vector<PairIndex> candidates = co_await find_candidates(search.name);
+    std::vector<Task<SearchResult>> tasks;
+    tasks.push_back(search_pairs(candidates, search));
+    tasks.push_back(wait_for_other_candidates(search.name, candidates));
+    const SearchResult result = co_await race_tasks(std::move(tasks));
+    if (!result) {
+      previous_answers.reset();
+      continue;
+    }
+    if (!*result) {
+      co_return forward_error(*result);
+    }
+    const Answers& answers = **result;
+    const std::vector<DiskAddress> disks = list_ordinary_disks(answers);
+    const auto checked_count =
+        std::ranges::count_if(disks, std::bind_front(&PairRouter::is_checked, this));
+    if (candidates.empty() || (checked_count == 1 && !search.needs_all_answers)) {
+      co_return disks;
+    }
+    if (checked_count == 0 && request_settlements(search.name, answers, disks)) {
+      co_await sleep_for(loop_, settlement_poll_interval);
+    } else if (answers == previous_answers) {
+      co_return disks;
+    }
+    previous_answers = answers;
+  }
+}
+
+bool PairRouter::request_settlements(const std::string& name, const Answers& answers,
+                                     const std::vector<DiskAddress>& owners) {
+  bool is_requested = false;
+  for (const auto& [pair, entry] : answers) {
+    const std::optional<MoveRecord>& move = entry.unsettled_move;
+    if (move && std::ranges::count(owners, pair == move->source ? move->destination : move->source,
+                                   &DiskAddress::pair) == 0) {
+      on_unsettled_move_(name, pair);
+      is_requested = true;
+    }
+  }
+  return is_requested;
+}
+
 Task<PairRouter::SearchResult> PairRouter::search_pairs(std::vector<PairIndex> candidates,
-                                                        std::string name, bool is_passive,
-                                                        std::vector<PairIndex>& awaited_pairs) {
+                                                        Search search) {
   // The monitors that have named a new pair also report it with their next heartbeat.
   while (!candidates.empty() && to_integer(candidates.back()) >= pairs_.size()) {
     co_await pair_added_.wait_for_change();
   }
-  awaited_pairs = candidates;
-  Result<PairReference> result = make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
-  std::vector<PairIndex> unsettled_pairs;
-  std::vector<PairReference> unchecked_pairs;  // They have the name, but another may have the disk.
-  Condition answered;
+  search.awaited_pairs = candidates;
+  Answers answers;
+  Status failure;
+  bool is_found = false;
+  bool has_timed_out = false;
+  Condition changed;
+  const std::unique_ptr<Timer> timer = loop_.create_timer([&] {
+    has_timed_out = true;
+    changed.notify_all();
+  });
   TaskScope lookups;
   for (const PairIndex index : candidates) {
     const PairReference pair = get_pair(index).acquire_reference();
-    lookups.spawn(pair->find_disk(name, is_passive), [&, pair](const Result<DiskInfo>& disk) {
-      std::erase(awaited_pairs, pair->get_index());
-      if (!disk && disk.error().code == ErrorCode::busy) {
-        unsettled_pairs.push_back(pair->get_index());
-      } else if (disk && pair->has_unchecked_names()) {
-        unchecked_pairs.push_back(pair);
-      } else if (!result && (disk || result.error().code == ErrorCode::not_found)) {
-        // A pair that has failed otherwise may have the disk.
-        result = disk.map([&pair](const DiskInfo&) { return PairReference(pair); });
-      }
-      answered.notify_all();
-    });
+    lookups.spawn(pair->read_name_entry(search.name, search.is_passive),
+                  [&, pair](const Result<NameEntry>& entry) {
+                    std::erase(search.awaited_pairs, pair->get_index());
+                    if (entry) {
+                      answers[pair->get_index()] = *entry;
+                    } else if (failure) {
+                      failure = forward_error(entry);  // That pair may have the disk.
+                    }
+                    if (entry && entry->disk_id != 0 && !entry->unsettled_move &&
+                        !pair->has_unchecked_names() && !search.needs_all_answers &&
+                        !std::exchange(is_found, true)) {
+                      timer->start(duplicate_timeout);
+                    }
+                    changed.notify_all();
+                  });
   }
-  while (!result && !lookups.is_empty()) {
-    co_await answered.wait();
+  const auto is_reachable = [this](PairIndex index) { return get_pair(index).is_reachable(); };
+  while (is_found ? !has_timed_out && std::ranges::any_of(search.awaited_pairs, is_reachable)
+                  : !search.awaited_pairs.empty()) {
+    co_await changed.wait();
   }
-  if (result || result.error().code != ErrorCode::not_found) {
-    co_return result;
-  }
-  if (unchecked_pairs.size() == 1) {
-    co_return unchecked_pairs.front();
-  }
-  if (!unsettled_pairs.empty() || !unchecked_pairs.empty()) {
-    for (const PairIndex index : unsettled_pairs) {
-      on_unsettled_move_(name, index);
-    }
-    co_await sleep_for(loop_, settlement_poll_interval);
-    co_return std::nullopt;
-  }
-  co_return result;
+  co_return (is_found ? Status{} : failure).map([&answers] { return std::move(answers); });
 }
 
 Task<std::vector<PairIndex>> PairRouter::find_candidates(std::string name) {

@@ -1,11 +1,20 @@
 // The pairs that a host knows, and the search for the pair that stores a disk.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "host/nbd/pair_server.h"
 
 namespace fencevol::nbd {
+
+// Ids are not reused, so a disk that has moved has another address, also after a move back.
+struct DiskAddress {
+  bool operator==(const DiskAddress&) const = default;
+
+  PairIndex pair{};
+  uint64_t disk_id = 0;  // Zero in a cluster with one pair.
+};
 
 // Its tasks may be cancelled at any time.
 class PairRouter {
@@ -24,6 +33,15 @@ class PairRouter {
     on_unsettled_move_ = std::move(handler);
   }
 
+  // The pairs that earlier processes of this host may have joined; empty while that is unknown.
+  void set_former_pairs(std::optional<std::vector<PairIndex>> pairs) {
+    former_pairs_ = std::move(pairs);
+  }
+  bool may_be_former_pair(PairIndex index) const {
+    return former_pairs_ ? std::ranges::count(*former_pairs_, index) != 0
+                         : to_integer(index) < pairs_.size();
+  }
+
   // The index of `pair` is the number of pairs before the call.
   PairServer& add_pair(std::unique_ptr<PairServer> pair);
   // Indexed by PairIndex. No pair is ever removed.
@@ -32,13 +50,17 @@ class PairRouter {
 
   // A new process knows only pair 0 until this returns. Fails if the host is held.
   Task<Status> wait_for_pair_count();
-  // Searches the candidate pairs concurrently, and returns the first that has the disk `name`. Only
-  // a failure waits for every candidate. If there is no such disk, DISK@SNAPSHOT selects the pair
-  // of DISK. The pair of a cluster with one pair is returned without a search. `is_passive` selects
-  // DiskManager::find_disk_passively(). `awaited_pairs` receives the candidates that have yet to
-  // answer, and must outlive the task.
-  Task<Result<PairReference>> find_pair(std::string name, bool is_passive = false,
-                                        std::vector<PairIndex>* awaited_pairs = nullptr);
+  // Searches the candidate pairs concurrently for the disk `name`, and fails with
+  // ErrorCode::corruption if two have one. Only a failure waits for an unavailable candidate. If
+  // there is no such disk, DISK@SNAPSHOT selects DISK. The pair of a cluster with one pair is
+  // returned without a search. `is_passive` is that of DiskManager::read_name_entry().
+  // `awaited_pairs` receives the candidates that have yet to answer, and must outlive the task.
+  Task<Result<DiskAddress>> find_disk(std::string name, bool is_passive = false,
+                                      std::vector<PairIndex>* awaited_pairs = nullptr);
+  Task<Result<PairReference>> find_pair(std::string name, bool is_passive = false);
+  // Returns the ordinary disks with `name` at one instant. It waits for every candidate, and for
+  // the settlement of each move whose disk it does not return.
+  Task<Result<std::vector<DiskAddress>>> list_name_owners(std::string name);
   // Whether a request that find_pair() has routed may have failed because its disk has moved. It
   // has then had no effect, and is repeated if another search finds another pair.
   bool may_have_moved(const Error& error) const {
@@ -49,12 +71,28 @@ class PairRouter {
   Task<Result<std::vector<DiskList>>> list_disks();
 
  private:
-  using SearchResult = std::optional<Result<PairReference>>;  // Empty if it must be repeated.
+  struct Search {
+    std::string name;
+    bool is_passive = false;
+    bool needs_all_answers = false;
+    std::vector<PairIndex>& awaited_pairs;
+  };
+  using Answers = std::map<PairIndex, NameEntry>;
+  using SearchResult = std::optional<Result<Answers>>;  // Empty if it must be repeated.
 
-  Task<Result<PairReference>> find_literal_name(std::string name, bool is_passive,
-                                                std::vector<PairIndex>& awaited_pairs);
-  Task<SearchResult> search_pairs(std::vector<PairIndex> candidates, std::string name,
-                                  bool is_passive, std::vector<PairIndex>& awaited_pairs);
+  // Returns the disk of the snapshot `name` after a delay, and never if there is no such snapshot.
+  Task<Result<DiskAddress>> wait_for_snapshot(std::string name, bool is_passive);
+  Task<Result<DiskAddress>> find_literal_name(Search search);
+  Task<Result<std::vector<DiskAddress>>> find_name_owners(Search search);
+  // Requests the settlement of each move whose other entry is not in `owners`.
+  bool request_settlements(const std::string& name, const Answers& answers,
+                           const std::vector<DiskAddress>& owners);
+  Task<SearchResult> search_pairs(std::vector<PairIndex> candidates, Search search);
+  // Omits the disks that `force` may have restored, unless there is no other.
+  std::vector<DiskAddress> select_current_disks(std::vector<DiskAddress> disks) const;
+  bool is_checked(const DiskAddress& disk) const {
+    return !get_pair(disk.pair).has_unchecked_names();
+  }
   Task<std::vector<PairIndex>> find_candidates(std::string name);
   Task<SearchResult> wait_for_other_candidates(std::string name, std::vector<PairIndex> candidates);
   Task<Status> wait_for_second_pair();
@@ -64,6 +102,7 @@ class PairRouter {
   CandidateFinder find_candidates_;
   Callback<const std::string&, PairIndex> on_unsettled_move_;
   std::vector<std::unique_ptr<PairServer>> pairs_;
+  std::optional<std::vector<PairIndex>> former_pairs_{std::in_place};
   ChangeNotifier pair_added_;
 };
 

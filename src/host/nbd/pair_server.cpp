@@ -149,10 +149,9 @@ Task<Result<Value>> PairServer::run_lookup(Callback<DiskManager&, Callback<Resul
   co_return std::move(*lookup->result);
 }
 
-Task<Result<DiskInfo>> PairServer::find_disk(std::string name, bool is_passive) {
-  const auto find = is_passive ? &DiskManager::find_disk_passively : &DiskManager::find_disk;
-  return run_lookup<DiskInfo>([name = std::move(name), find](DiskManager& disks, auto done) {
-    (disks.*find)(name, std::move(done));
+Task<Result<NameEntry>> PairServer::read_name_entry(std::string name, bool is_passive) {
+  return run_lookup<NameEntry>([name = std::move(name), is_passive](DiskManager& disks, auto done) {
+    disks.read_name_entry(name, is_passive, std::move(done));
   });
 }
 
@@ -160,6 +159,13 @@ Task<Status> PairServer::check_names_are_free(std::vector<std::string> names, bo
   return run_lookup<void>([names = std::move(names), may_wait](DiskManager& disks, auto done) {
     disks.check_names_are_free(names, may_wait, std::move(done));
   });
+}
+
+Task<Status> PairServer::rename_restored_disk(std::string name, std::string new_name) {
+  return run_lookup<void>(
+      [name = std::move(name), new_name = std::move(new_name)](DiskManager& disks, auto done) {
+        disks.rename_restored_disk(name, new_name, std::move(done));
+      });
 }
 
 Task<Result<DiskList>> PairServer::list_disks() {

@@ -66,11 +66,12 @@ class PairServer {
   void set_has_unchecked_names(bool value) { has_unchecked_names_ = value; }
   bool has_unchecked_names() const { return has_unchecked_names_; }
 
-  // These four wait for an epoch, start again in the next one, and may be cancelled at any time.
+  // These wait for an epoch, start again in the next one, and may be cancelled at any time.
   // Cancelled calls occupy a bounded amount of memory while the pair is unavailable.
   Task<Status> wait_for_epoch();
-  Task<Result<DiskInfo>> find_disk(std::string name, bool is_passive);
+  Task<Result<NameEntry>> read_name_entry(std::string name, bool is_passive);
   Task<Status> check_names_are_free(std::vector<std::string> names, bool may_wait);
+  Task<Status> rename_restored_disk(std::string name, std::string new_name);
   // Returns the result of a scan that starts after the call. Concurrent calls share it.
   Task<Result<DiskList>> list_disks();
 

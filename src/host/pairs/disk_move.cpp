@@ -25,18 +25,6 @@ constexpr Duration max_drain_poll_interval = 10ms;
 constexpr Duration floor_poll_interval = 5ms;
 // The monitors learn a position from the next heartbeat of its primary.
 constexpr Duration floor_request_interval = 50ms;
-constexpr Backoff creation_backoff{2ms, 256ms};
-
-Task<Status> confirm_name(PairTable& pairs, NameClaim claim, Cancellation cancellation) {
-  RequestRouter router(pairs, cancellation);
-  const std::vector<std::string> names{claim.name};
-  const Result<bool> is_claimed =
-      co_await router.claim_names(claim.pair, names, claim.source, claim.has_clients);
-  if (is_claimed && !*is_claimed) {
-    co_return make_error(ErrorCode::busy, "another pair is creating disks");
-  }
-  co_return is_claimed.map([](bool) {});
-}
 
 Task<Status> wait_for_stop(PairTable& pairs) {
   while (!pairs.is_stopping()) {
@@ -83,14 +71,6 @@ Task<Status> wait_for_floors(PairTable& pairs, SideHandle& side) {
   tasks.push_back(poll_floors(pairs.get_context().loop, side, std::move(*positions)));
   tasks.push_back(request_floors(pairs, side.get_pair()->get_index()));
   co_return co_await race_tasks(std::move(tasks));
-}
-
-Cancellation add_name_claim(PairTable& pairs, const NameClaim& claim,
-                            const Cancellation& cancellation) {
-  const auto tasks = std::make_shared<TaskScope>();
-  return {cancellation.is_requested, [tasks, &pairs, claim, cancellation](Callback<Status> done) {
-            tasks->spawn(confirm_name(pairs, claim, cancellation), std::move(done));
-          }};
 }
 
 Task<Status> DiskMove::run_move(std::string name, Cancellation cancellation) {
@@ -161,21 +141,14 @@ Task<Status> DiskMove::prepare_sides(std::string name, Cancellation cancellation
   co_return co_await create_destination(std::move(cancellation));
 }
 
-// As for a creation, the name is claimed under the destination's creation lock.
 Task<Status> DiskMove::create_destination(Cancellation cancellation) {
-  const Cancellation with_claim = add_name_claim(
-      pairs_, {entry_.name, entry_.move->destination, entry_.move->source, has_clients_},
-      cancellation);
-  for (uint64_t retry_count = 0;; ++retry_count) {
-    Status status =
-        co_await destination_.run_task(&MoveSide::create_destination, entry_, with_claim);
-    if (status || status.error().code != ErrorCode::busy) {
-      co_return status.and_then([this] { return check_sides(); }).map([this] {
-        destination_id_ = destination_.get_side()->get_entry().id;
-      });
-    }
-    co_await sleep_for(loop_, creation_backoff.get_delay(retry_count, loop_.get_random()));
-  }
+  // A move does not wait for a probe of its caller.
+  cancellation.probe_caller = nullptr;
+  Status status = co_await destination_.run_task(&MoveSide::create_destination, entry_,
+                                                 has_clients_, cancellation);
+  co_return status.and_then([this] { return check_sides(); }).map([this] {
+    destination_id_ = destination_.get_side()->get_entry().id;
+  });
 }
 
 Task<Status> DiskMove::copy_until_paused(Cancellation cancellation) {

@@ -7,18 +7,6 @@
 
 namespace fencevol {
 
-// The arguments of RequestRouter::claim_names() for one name.
-struct NameClaim {
-  std::string name;
-  PairIndex pair{};
-  std::optional<PairIndex> source;
-  bool has_clients = false;
-};
-
-// The probe of the result makes `claim`. It fails with ErrorCode::busy if it must be repeated.
-Cancellation add_name_claim(PairTable& pairs, const NameClaim& claim,
-                            const Cancellation& cancellation);
-
 // I26: completes when every store of the pair of `side` has the commits that
 // MoveSide::read_commit_positions() covers, and a restart would refuse an older copy of it.
 Task<Status> wait_for_floors(PairTable& pairs, SideHandle& side);

@@ -82,8 +82,12 @@ Task<Status> MoveService::prepare_and_move(Sides& sides, std::string name, PairI
   running_moves_.at(name).source = *source;
   if (*source == destination) {
     // In a cluster with one pair, the router does not search.
-    co_return (co_await pairs_.get_pair(*source).get_server().find_disk(name, /*is_passive=*/true))
-        .map([](const DiskInfo&) {});
+    const auto entry =
+        co_await pairs_.get_pair(*source).get_server().read_name_entry(name, /*is_passive=*/true);
+    if (entry && entry->disk_id == 0) {
+      co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
+    }
+    co_return entry.map([](const NameEntry&) {});
   }
   // The rest of an earlier move would keep the name taken.
   const std::vector<std::string> names{name};
@@ -201,9 +205,7 @@ Task<Status> MoveService::keep_unverified_copy(SideHandle& destination) {
   const CatalogEntry copy = destination.get_side()->get_entry();
   const PairIndex pair = copy.move->destination;
   const std::string new_name = make_labelled_name(copy.name, "unverified", pair, copy.id);
-  const Cancellation with_claim = add_name_claim(pairs_, {new_name, pair}, no_cancellation);
-  const Status status =
-      co_await destination.run_task(&MoveSide::activate_renamed_entry, new_name, with_claim);
+  const Status status = co_await destination.run_task(&MoveSide::activate_renamed_entry, new_name);
   if (status) {
     pairs_.get_context().events.record_event(
         "unverified_copy_kept", copy.name,

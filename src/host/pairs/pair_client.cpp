@@ -132,7 +132,8 @@ void PairClient::on_epoch_start(HostIdentity identity, std::shared_ptr<const Lea
   log_info("{} is active under epoch {}", log_name_, identity.epoch);
   delegate_.on_epoch_start();
   volume_ = create_volume(context_, identity, std::move(lease), std::move(view));
-  disks_ = create_disk_manager(context_, *volume_);
+  disks_ = create_disk_manager(context_, *volume_,
+                               std::bind_front(&Delegate::claim_names, &delegate_, get_index()));
   server_.on_epoch_start(*disks_);
   publish_report();
 }

@@ -15,6 +15,9 @@ class PairClient final : private HostMemberObserver {
   class Delegate {
    public:
     virtual HostMemberOptions get_member_options() = 0;
+    // As RequestRouter::claim_names().
+    virtual Task<Result<bool>> claim_names(PairIndex pair, NameClaim claim,
+                                           Cancellation cancellation) = 0;
     // Called before the epoch serves any request.
     virtual void on_epoch_start() = 0;
     // Called before the fenced epoch is destroyed. Returns false if the process exits instead.

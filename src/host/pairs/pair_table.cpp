@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "host/pairs/host_budget.h"
+#include "host/pairs/request_router.h"
 
 namespace fencevol {
 namespace {
@@ -75,8 +76,7 @@ void PairTable::add_pair_client(nbd::PairServer& server) {
       std::make_unique<PairClient>(pair_contexts_.back()->get_context(), server, delegate));
   filter_writers_.emplace_back(pair_contexts_.back()->get_context(), *pairs_.back(),
                                [this, index = server.get_index()](nbd::DiskList disks) {
-                                 return rename_restored_duplicates(*this, index, std::move(disks),
-                                                                   rename_disk_);
+                                 return rename_restored_duplicates(*this, index, std::move(disks));
                                });
   // Pair 0 reports the other pairs.
   if (!is_stopping_ && (pairs_.size() == 1 || server.is_in_use() || server.is_reopening_disks() ||
@@ -89,8 +89,10 @@ void PairTable::add_pair_client(nbd::PairServer& server) {
 }
 
 Task<> PairTable::join_former_pairs() {
+  server_->get_router().set_former_pairs(std::nullopt);
   const std::vector<PairIndex> former_pairs =
       co_await name_lookup_.find_pairs_of_host(context_.node.name);
+  server_->get_router().set_former_pairs(former_pairs);
   for (const PairIndex index : former_pairs) {
     while (to_integer(index) >= pairs_.size()) {
       co_await sleep_for(context_.loop, maintenance_interval);
@@ -166,6 +168,12 @@ HostMemberOptions PairTable::get_member_options() {
   const View* view = find_current_view();
   return {&heartbeat_loop_, view != nullptr ? view->monitors : std::vector<MonitorEntry>(),
           &multiplexers_};
+}
+
+Task<Result<bool>> PairTable::claim_names(PairIndex pair, NameClaim claim,
+                                          Cancellation cancellation) {
+  RequestRouter router(*this, std::move(cancellation));
+  co_return co_await router.claim_names(pair, std::move(claim));
 }
 
 NameLookupClient::Scope PairTable::get_lookup_scope() const {

@@ -21,8 +21,6 @@ class PairTable final : private PairClient::Delegate {
   PairTable(const NodeContext& context, Callback<PairIndex> on_epoch_end);
 
   Status start_serving(MarkerReader read_markers, RegionReader read_region);
-  // Required before the first epoch.
-  void set_disk_renamer(DiskRenamer rename_disk) { rename_disk_ = std::move(rename_disk); }
   // Closes the NBD connections, and leaves each pair as soon as nothing uses it.
   Task<Status> shut_down();
   // As Node::prolong_shutdown().
@@ -52,6 +50,8 @@ class PairTable final : private PairClient::Delegate {
 
  private:
   HostMemberOptions get_member_options() override;
+  Task<Result<bool>> claim_names(PairIndex pair, NameClaim claim,
+                                 Cancellation cancellation) override;
   void on_epoch_start() override { add_reported_pairs(); }
   bool on_fence() override;
   void on_epoch_end(PairIndex pair) override { on_epoch_end_(pair); }
@@ -68,7 +68,6 @@ class PairTable final : private PairClient::Delegate {
 
   const NodeContext context_;
   Callback<PairIndex> on_epoch_end_;
-  DiskRenamer rename_disk_;
   EventLoop& heartbeat_loop_;
   MultiplexerTable multiplexers_;
   const TimePoint start_time_ = context_.loop.get_time();

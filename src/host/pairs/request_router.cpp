@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "host/disk/catalog/disk_name.h"
+
 namespace fencevol {
 namespace {
 
@@ -32,14 +34,15 @@ Task<Result<nbd::PairReference>> RequestRouter::acquire_pair(PairIndex index, bo
   co_return status.map([&] { return std::move(reference); });
 }
 
-Task<std::vector<Result<PairIndex>>> RequestRouter::find_pairs(std::vector<std::string> names,
-                                                               bool is_passive) {
+Task<std::vector<Result<nbd::DiskAddress>>> RequestRouter::find_disks(
+    std::vector<std::string> names, bool is_passive) {
   // Unlike an NBD client, a request needs no client summary.
   const auto is_count_known = [this] {
     return pairs_.list_pairs().size() > 1 || pairs_.get_pair(PairIndex{}).get_disks() != nullptr;
   };
   const Status status = co_await run_with_timeout(wait_until(is_count_known, poll_interval));
-  std::vector<Result<PairIndex>> results(names.size(), status.map([] { return PairIndex{}; }));
+  std::vector<Result<nbd::DiskAddress>> results(names.size(),
+                                                status.map([] { return nbd::DiskAddress{}; }));
   if (status && pairs_.list_pairs().size() > 1) {
     const auto search = [&](uint64_t index) {
       return store_pair(names[index], is_passive, results[index]);
@@ -50,7 +53,7 @@ Task<std::vector<Result<PairIndex>>> RequestRouter::find_pairs(std::vector<std::
 }
 
 Task<Status> RequestRouter::store_pair(std::string name, bool is_passive,
-                                       Result<PairIndex>& result) {
+                                       Result<nbd::DiskAddress>& result) {
   std::vector<PairIndex> awaited_pairs;
   const PairList list_awaited_pairs = [&awaited_pairs] { return awaited_pairs; };
   const Status status = co_await run_with_timeout(
@@ -63,35 +66,39 @@ Task<Status> RequestRouter::store_pair(std::string name, bool is_passive,
 
 Task<Status> RequestRouter::search_pair(std::string name, bool is_passive,
                                         std::vector<PairIndex>& awaited_pairs,
-                                        Result<PairIndex>& result) {
-  const auto pair = co_await pairs_.get_server().get_router().find_pair(std::move(name), is_passive,
-                                                                        &awaited_pairs);
-  if (!pair && pair.error().code == ErrorCode::stale) {
-    co_return make_refusal(pair.error().message);  // This host is held, but another may serve.
+                                        Result<nbd::DiskAddress>& result) {
+  result = co_await pairs_.get_server().get_router().find_disk(std::move(name), is_passive,
+                                                               &awaited_pairs);
+  if (!result && result.error().code == ErrorCode::stale) {
+    co_return make_refusal(result.error().message);  // This host is held, but another may serve.
   }
-  result = pair.map([](const nbd::PairReference& server) { return server->get_index(); });
   co_return Status();
 }
 
 Task<Result<PairIndex>> RequestRouter::find_pair(std::string name, bool is_passive) {
   const std::vector<std::string> names{std::move(name)};
-  const std::vector<Result<PairIndex>> pairs = co_await find_pairs(names, is_passive);
-  co_return pairs.front();
+  const auto disks = co_await find_disks(names, is_passive);
+  co_return disks.front().map([](const nbd::DiskAddress& disk) { return disk.pair; });
 }
 
-Task<Result<bool>> RequestRouter::claim_names(PairIndex own_pair, std::vector<std::string> names,
-                                              std::optional<PairIndex> source, bool moves_clients) {
-  Status status = co_await run_with_timeout(
-      change_name_filter(pairs_.get_filter_writer(own_pair).add_names(names, moves_clients)),
-      own_pair,
-      /*ends_at_stop=*/false);
+Task<Result<bool>> RequestRouter::claim_names(PairIndex own_pair, NameClaim claim) {
+  Status status;
+  if (!claim.disk_names.empty()) {
+    // A closed pair refuses an addition, but no reset.
+    NameFilterWriter& filter = pairs_.get_filter_writer(own_pair);
+    Task<Status> change = claim.is_recovery
+                              ? filter.reset_filter()
+                              : filter.add_names(claim.disk_names, claim.moves_clients);
+    status = co_await run_with_timeout(change_name_filter(std::move(change)), own_pair,
+                                       /*ends_at_stop=*/false);
+  }
   std::map<PairIndex, std::vector<std::string>> candidates;
-  if (status && pairs_.list_pairs().size() > 1) {
-    status = co_await run_with_timeout(find_other_candidates(own_pair, names, candidates), own_pair,
+  if (status && (pairs_.list_pairs().size() > 1 || claim.disk_names.empty())) {
+    status = co_await run_with_timeout(find_other_candidates(own_pair, claim, candidates), own_pair,
                                        /*ends_at_stop=*/false);
   }
   if (status) {
-    candidates.erase(source.value_or(own_pair));
+    candidates.erase(claim.source.value_or(own_pair));
     std::vector<Task<Status>> checks;
     checks.reserve(candidates.size());
     for (const auto& [pair, matching_names] : candidates) {
@@ -122,11 +129,24 @@ Task<Status> RequestRouter::change_name_filter(Task<Status> change) {
 }
 
 Task<Status> RequestRouter::find_other_candidates(
-    PairIndex own_pair, const std::vector<std::string>& names,
+    PairIndex own_pair, const NameClaim& claim,
     std::map<PairIndex, std::vector<std::string>>& candidates) {
   // A creator in a pair that is added later finds the caller's hashes.
   co_await confirm_pair_count();
-  const auto found = co_await pairs_.get_name_lookup().find_candidates(names);
+  if (pairs_.list_pairs().size() == 1) {
+    co_return Status();
+  }
+  std::vector<std::string> names = claim.disk_names;
+  names.insert(names.end(), claim.snapshot_names.begin(), claim.snapshot_names.end());
+  std::vector<std::string> filter_keys = names;
+  // No filter has snapshots, so the pairs that may have DISK may have DISK@SNAPSHOT.
+  for (const std::string& name : claim.disk_names) {
+    if (const Result<SnapshotName> parts = parse_snapshot_name(name)) {
+      names.push_back(name);
+      filter_keys.push_back(parts->disk);
+    }
+  }
+  const auto found = co_await pairs_.get_name_lookup().find_candidates(filter_keys);
   for (size_t index = 0; index < names.size(); ++index) {
     for (const PairIndex pair : found[index]) {
       candidates[pair].push_back(names[index]);

@@ -15,18 +15,17 @@ class RequestRouter {
   // In a cluster of several pairs, `needs_primary` keeps requests from accumulating in an
   // unreachable pair, where they could not be cancelled.
   Task<Result<nbd::PairReference>> acquire_pair(PairIndex index, bool needs_primary = true);
-  // As PairRouter::find_pair(), with one result for each name.
-  Task<std::vector<Result<PairIndex>>> find_pairs(std::vector<std::string> names,
-                                                  bool is_passive = false);
+  // As PairRouter::find_disk(), with one result for each name.
+  Task<std::vector<Result<nbd::DiskAddress>>> find_disks(std::vector<std::string> names,
+                                                         bool is_passive = false);
   Task<Result<PairIndex>> find_pair(std::string name, bool is_passive = false);
 
-  // Adds `names` to the filter of `own_pair`, and fails with ErrorCode::already_exists if another
-  // pair has one of them. The caller holds their creation locks in `own_pair` until it has inserted
-  // them, so of two concurrent creators at least one sees the other (models/names.pml,
+  // Adds the disk names to the filter of `own_pair`, and fails with ErrorCode::already_exists if
+  // another pair has one of the names. The caller holds their NameLocks in `own_pair` until it has
+  // inserted them, so of two concurrent creators at least one sees the other (models/names.pml,
   // models/name_filter.pml). If it returns false, the caller must release those locks and try
-  // again. A move passes its `source`, which has the name.
-  Task<Result<bool>> claim_names(PairIndex own_pair, std::vector<std::string> names,
-                                 std::optional<PairIndex> source = {}, bool moves_clients = false);
+  // again.
+  Task<Result<bool>> claim_names(PairIndex own_pair, NameClaim claim);
   // For a caller that holds all creation locks of `pair`, and may insert any name.
   Task<Status> reset_name_filter(PairIndex pair);
 
@@ -44,11 +43,11 @@ class RequestRouter {
   Task<Status> confirm_pair_count();
   // Runs `change` unless the cluster has only one pair.
   Task<Status> change_name_filter(Task<Status> change);
-  Task<Status> find_other_candidates(PairIndex own_pair, const std::vector<std::string>& names,
+  Task<Status> find_other_candidates(PairIndex own_pair, const NameClaim& claim,
                                      std::map<PairIndex, std::vector<std::string>>& candidates);
-  Task<Status> store_pair(std::string name, bool is_passive, Result<PairIndex>& result);
+  Task<Status> store_pair(std::string name, bool is_passive, Result<nbd::DiskAddress>& result);
   Task<Status> search_pair(std::string name, bool is_passive, std::vector<PairIndex>& awaited_pairs,
-                           Result<PairIndex>& result);
+                           Result<nbd::DiskAddress>& result);
   Task<Status> check_names(PairIndex index, const std::vector<std::string>& names, bool may_wait);
   // Returns an empty string if all of `needed_pairs` are available, or without any, the monitors.
   std::string describe_outage(const std::vector<PairIndex>& needed_pairs) const;

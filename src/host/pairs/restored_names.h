@@ -2,14 +2,11 @@
 // pair has since taken. The restored disk then gets a new name.
 #pragma once
 
-#include "host/host_admin.h"
 #include "host/nbd/pair_server.h"
 
 namespace fencevol {
 
 class PairTable;
-
-using DiskRenamer = std::function<Task<Status>(PairIndex, RenameDiskRequest)>;
 
 // Returns NAME.LABEL-PAIR-ID, with a fixed word in place of a name that is too long for that.
 std::string make_labelled_name(std::string_view name, std::string_view label, PairIndex pair,
@@ -17,7 +14,6 @@ std::string make_labelled_name(std::string_view name, std::string_view label, Pa
 
 // Renames those of `disks`, of pair `index`, whose name another pair has. If that one has unchecked
 // names too, neither is known to be current, and both are renamed. It may be cancelled at any time.
-Task<Status> rename_restored_duplicates(PairTable& pairs, PairIndex index, nbd::DiskList disks,
-                                        DiskRenamer rename_disk);
+Task<Status> rename_restored_duplicates(PairTable& pairs, PairIndex index, nbd::DiskList disks);
 
 }  // namespace fencevol

@@ -9,8 +9,11 @@
 namespace fencevol {
 namespace {
 
+// `rebuilt_version` also names the last volume epoch whose names a host has checked.
 void reset_filter(NameFilter& filter) {
-  filter = {.generation = filter.generation + 1, .rebuilt_count = filter.count_names()};
+  filter = {.generation = filter.generation + 1,
+            .rebuilt_version = filter.rebuilt_version,
+            .rebuilt_count = filter.count_names()};
 }
 
 // A hash is appended even if the filter has it, because a rebuild in progress may drop that one.

@@ -273,6 +273,40 @@ TEST_F(RepairTest, TheCopyOfAnEntryIsAddedAndFollowsEveryChange) {
   expect_entry_is_rebuilt("z", 12345);
 }
 
+TEST_F(RepairTest, ADiskWhoseSettingsAreLostBecomesWriteThrough) {
+  lose_block(get_header_block(victim_id));
+  const auto report = run_repair(0, {list_damaged_blocks()});
+  ASSERT_TRUE(report);
+  EXPECT_NE(report->actions.at(0).find("no rate limits"), std::string::npos);
+  EXPECT_TRUE(open_disk(1, "victim").get_info().is_write_through);
+}
+
+TEST_F(RepairTest, AnIncompleteHeaderKeepsItsSettingsAndExceedsItsCounters) {
+  for (size_t host = 0; host < hosts.size(); ++host) {
+    stop_host(host);
+  }
+  Bytes& block = logs[0]->get_blocks().at(get_header_block(victim_id));
+  DiskHeader header{.id = victim_id,
+                    .is_in_use = true,
+                    .open_count = 1000,  // A move copies the counters into a new block.
+                    .is_policy_declared = true,
+                    .is_write_through = true,
+                    .limits = {.requests_per_second = 100}};
+  header.former_pairs.add_pair(PairIndex{3});
+  encode_into(&block[metadata_header_size], header);
+  set_block_header(block, {.version = get_block_version(block), .state = BlockState::incomplete});
+  start_host(0);
+  ASSERT_TRUE(run_repair(0, {list_damaged_blocks()}));
+  DiskHeader repaired;
+  ASSERT_TRUE(Decoder(get_block_payload(logs[0]->get_blocks().at(get_header_block(victim_id))))
+                  .read(repaired));
+  EXPECT_GT(repaired.last_foreign_open, header.open_count);
+  EXPECT_EQ(repaired.writer.policy, DiskPolicy::shared);
+  EXPECT_TRUE(repaired.is_write_through);
+  EXPECT_EQ(repaired.limits.requests_per_second, 100);
+  EXPECT_TRUE(repaired.former_pairs.has_pair(PairIndex{3}));
+}
+
 TEST_F(RepairTest, TheLossOfAllBlocksButTheMapsLosesNoData) {
   for (const auto& [block, data] : logs[0]->get_blocks()) {
     if (!is_mirror_block(block) && get_block_kind(block) != BlockKind::map) {

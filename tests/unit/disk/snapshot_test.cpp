@@ -59,6 +59,11 @@ TEST_F(SnapshotTest, ADiskAndASnapshotCannotTakeEachOthersName) {
   EXPECT_EQ(describe_disk("a@2@1").info.size, mebibyte);
 }
 
+TEST_F(SnapshotTest, ARenameDoesNotHideASnapshotBehindADisk) {
+  EXPECT_TRUE(create_disks(0, {"b@1"}, mebibyte));
+  EXPECT_EQ(get_error_code(rename_disk("a", "b")), ErrorCode::already_exists);
+}
+
 TEST_F(SnapshotTest, ACreationNamesTheHostsThatHaveTheDiskOpen) {
   open_disk(1, "a");
   EXPECT_EQ(create_snapshots(0, {"a@2"}).error().message, view.hosts[1].name);
@@ -117,6 +122,14 @@ TEST_F(SnapshotTest, AListShowsWhatADeletionFrees) {
   EXPECT_EQ(count_data_blocks(), 4);
   EXPECT_TRUE(delete_snapshots(0, {"a@1"}));
   EXPECT_EQ(count_data_blocks(), 3);
+}
+
+TEST_F(SnapshotTest, TheDeletionOfABranchAlsoFreesBlocksOfItsDeletedBranchPoint) {
+  EXPECT_TRUE(create_snapshots(0, {"a@2"}));
+  EXPECT_TRUE(roll_back_disks(0, {"a@1"}));
+  write_values(1, "a", list_offsets(), 3);
+  EXPECT_TRUE(delete_snapshots(0, {"a@1"}));
+  EXPECT_EQ(list_snapshots(0).at(0).usage->exclusive_bytes, 4 * block_size);
 }
 
 TEST_F(SnapshotTest, ADiskWithoutSnapshotsCanShrinkAgain) {
@@ -234,6 +247,36 @@ class SnapshotRepairTest : public SnapshotFixture<RepairFixture> {
     }
   }
 
+  // Loses the catalog page and the header of each entry.
+  void lose_entries(const std::map<std::string, uint64_t>& ids_by_entry_name) {
+    for (const auto& [name, id] : ids_by_entry_name) {
+      lose_block(get_header_block(id));
+      lose_block(get_first_catalog_block(Catalog::get_bucket(name)));
+    }
+  }
+
+  // Returns the content of each disk whose name starts with "recovered-".
+  std::multiset<Values> read_recovered_disks() {
+    std::multiset<Values> contents;
+    for (const DiskInfo& disk : list_disks(0)) {
+      if (disk.name.starts_with("recovered-")) {
+        contents.insert(read_disk(disk.name));
+      }
+    }
+    return contents;
+  }
+
+  // The clone "b" is the only reader of the layer of "a@1".
+  uint64_t replace_template_by_clone() {
+    EXPECT_TRUE(clone_snapshot(0, "a@1", {"b"}));
+    EXPECT_TRUE(delete_snapshots(0, {"a@1"}));
+    EXPECT_TRUE(delete_disk(0, "a"));
+    write_values(1, "b", {0}, 3);
+    const uint64_t clone_id = describe_disk("b").info.id;
+    restart_hosts();
+    return clone_id;
+  }
+
   const uint64_t base_id = describe_disk("a").info.id;
   const uint64_t head_id = describe_disk("a@1").info.id;
 };
@@ -270,6 +313,14 @@ TEST_F(SnapshotRepairTest, SharedLostDataIsZeroedOnlyForAllItsReaders) {
   EXPECT_EQ(read_disk("a"), (Values{2, 0, 0}));
 }
 
+TEST_F(SnapshotRepairTest, ASnapshotWithZeroedDataIsUnverified) {
+  lose_blocks({get_map_block(base_id, 0)});
+  repair_and_list_losses();
+  EXPECT_TRUE(list_snapshots(0).at(0).is_verified);
+  repair_and_list_losses({"a", "a@1"});
+  EXPECT_FALSE(list_snapshots(0).at(0).is_verified);
+}
+
 TEST_F(SnapshotRepairTest, AMergeKeepsLostDataLost) {
   lose_blocks({get_map_block(base_id, 0)});
   repair_and_list_losses();
@@ -287,12 +338,132 @@ TEST_F(SnapshotRepairTest, ACloneThatHasLostItsEntryReadsOnlyItsOwnBlocks) {
   EXPECT_EQ(read_disk(names[0]), (Values{3, -1, -1}));
 }
 
-TEST_F(SnapshotRepairTest, TheLayersOfADiskThatHasLostItsEntryAreKeptAndReported) {
-  const uint64_t block_count = count_data_blocks();
-  lose_blocks({get_header_block(base_id), get_first_catalog_block(Catalog::get_bucket("a"))});
+TEST_F(SnapshotRepairTest, ADiskThatHasLostItsEntryKeepsItsHeadSnapshotsAndClones) {
+  EXPECT_TRUE(clone_snapshot(0, "a@1", {"b"}));
+  restart_hosts();
+  lose_entries({{"a", base_id}});
+  EXPECT_EQ(repair_and_list_losses(), Names{});
+  ASSERT_EQ(check_metadata(0).problems, Names{});
+  const std::string name = fmt::format("recovered-{}", base_id);
+  EXPECT_EQ(read_disk(name), (Values{2, 1, 1}));
+  EXPECT_EQ(read_disk(name + "@1"), (Values{1, 1, 1}));
+  EXPECT_EQ(read_disk("b"), (Values{1, 1, 1}));
+  expect_deletion_of_all_frees_everything();
+}
+
+TEST_F(SnapshotRepairTest, ALostSnapshotEntryIsLinkedToItsOnlyPossibleParent) {
+  restart_hosts();
+  lose_entries({{fmt::format("/{}@1", base_id), head_id}});
+  EXPECT_EQ(repair_and_list_losses(), Names{});
+  ASSERT_EQ(check_metadata(0).problems, Names{});
+  EXPECT_EQ(read_disk("a"), (Values{2, 1, 1}));
+  EXPECT_EQ(read_recovered_disks(), (std::multiset{Values{1, 1, 1}}));
+  expect_deletion_of_all_frees_everything();
+}
+
+TEST_F(SnapshotRepairTest, ALayerWithSeveralPossibleParentsReadsOnlyItsOwnBlocks) {
+  EXPECT_TRUE(create_snapshots(0, {"a@2"}));
+  write_values(1, "a", {block_size}, 3);
+  const uint64_t new_head_id = describe_disk("a@2").info.id;
+  restart_hosts();
+  lose_entries({{fmt::format("/{}@2", base_id), new_head_id}});
+  EXPECT_EQ(repair_and_list_losses(), Names{"a"});
+  ASSERT_EQ(check_metadata(0).problems, Names{});
+  EXPECT_EQ(read_disk("a"), (Values{-1, 3, -1}));
+  EXPECT_EQ(read_disk("a@1"), (Values{1, 1, 1}));
+  EXPECT_EQ(read_recovered_disks(), (std::multiset{Values{2, 1, 1}}));
+}
+
+TEST_F(SnapshotRepairTest, ADiskWhoseHeadIsLostTooDoesNotReadAsASnapshot) {
+  EXPECT_TRUE(create_snapshots(0, {"a@2"}));
+  write_values(1, "a", {block_size}, 3);
+  const uint64_t new_head_id = describe_disk("a@2").info.id;
+  restart_hosts();
+  lose_entries({{"a", base_id}, {fmt::format("/{}@2", base_id), new_head_id}});
   repair_and_list_losses();
-  EXPECT_EQ(count_data_blocks(), block_count);
-  EXPECT_EQ(check_metadata(0).problems.size(), 1);
+  ASSERT_EQ(check_metadata(0).problems, Names{});
+  EXPECT_EQ(read_disk(fmt::format("recovered-{}", base_id)), (Values{-1, -1, -1}));
+  EXPECT_EQ(read_recovered_disks(), (std::multiset<Values>{{-1, -1, -1}, {-1, 3, -1}, {2, 1, 1}}));
+  expect_deletion_of_all_frees_everything();
+}
+
+TEST_F(SnapshotRepairTest, ARunningCloneKeepsTheLayerOfATemplateThatHasLostItsEntry) {
+  replace_template_by_clone();
+  DiskHandle& clone = open_disk(1, "b");
+  simulator.run_for(1s);
+  lose_entries({{"a", base_id}});
+  EXPECT_EQ(repair_and_list_losses(), Names{});
+  ASSERT_EQ(check_metadata(0).problems, Names{});
+  EXPECT_EQ(read_recovered_disks(), std::multiset<Values>{});
+  EXPECT_TRUE(create_disks(0, {"tenant"}, 8 * mebibyte));
+  write_values(0, "tenant", list_offsets(), 9);
+  EXPECT_EQ(read_value(clone, block_size), 1);
+}
+
+TEST_F(SnapshotRepairTest, AMergedLayerOfAnOpenChainKeepsItsSlot) {
+  EXPECT_TRUE(create_snapshots(0, {"a@2"}));
+  EXPECT_TRUE(create_snapshots(0, {"a@3"}));
+  const std::map<std::string, uint64_t> merged_entry{{fmt::format("/{}@1", base_id), head_id}};
+  restart_hosts();
+  DiskHandle& disk = open_disk(1, "a");
+  EXPECT_TRUE(delete_snapshots(0, {"a@2"}));
+  EXPECT_TRUE(delete_snapshots(0, {"a@1"}));
+  simulator.run_for(10s);
+  lose_entries(merged_entry);
+  const auto answer = run_repair(1, {.is_cache_only = true});
+  ASSERT_TRUE(run_repair(
+      0, {.damaged_blocks = list_damaged_blocks(), .open_disk_ids = answer->open_disk_ids}));
+  ASSERT_EQ(check_metadata(0).problems, Names{});
+  EXPECT_TRUE(create_disks(0, {"tenant"}, 8 * mebibyte));
+  EXPECT_NE(get_disk_slot(describe_disk("tenant").info.id), get_disk_slot(head_id));
+  EXPECT_EQ(read_value(disk, 0), 2);
+}
+
+TEST_F(SnapshotRepairTest, TheDeletedTemplateOfALostCloneIsKept) {
+  lose_entries({{"b", replace_template_by_clone()}});
+  repair_and_list_losses();
+  EXPECT_EQ(read_recovered_disks(), (std::multiset<Values>{{3, -1, -1}, {1, 1, 1}}));
+  expect_deletion_of_all_frees_everything();
+}
+
+TEST_F(SnapshotRepairTest, AnInterruptedRepairOfSeveralPagesKeepsEveryEntryOnce) {
+  Names names;
+  for (size_t index = 0; names.size() < 30; ++index) {
+    if (std::string name = fmt::format("{:c>200}", index); Catalog::get_bucket(name) == 7) {
+      names.push_back(std::move(name));
+    }
+  }
+  EXPECT_TRUE(clone_snapshot(0, "a@1", names));
+  EXPECT_TRUE(delete_snapshots(0, {"a@1"}));
+  EXPECT_TRUE(delete_disk(0, "a"));
+  EXPECT_TRUE(run_request(0, &DiskManager::delete_disks, Names(names.begin(), names.end() - 8)));
+  const BlockIndex first_page = get_first_catalog_block(7);
+  const std::vector<BlockIndex> pages{first_page, first_page + catalog_bucket_count,
+                                      first_page + 2 * catalog_bucket_count};
+  lose_blocks(pages);
+  get_manager(0).repair_metadata({list_damaged_blocks()}, [](const Result<RepairReport>&) {});
+  ASSERT_TRUE(
+      simulator.run_until([&] { return list_damaged_blocks().size() < pages.size(); }, 10s));
+  restart_hosts();
+  simulator.run_for(5s);
+  EXPECT_EQ(repair_and_list_losses(), Names{});
+  EXPECT_EQ(check_metadata(0).problems, Names{});
+  EXPECT_EQ(list_disks(0).size(), 8 + 2);
+  EXPECT_EQ(read_disk(names.back()), (Values{1, 1, 1}));
+}
+
+TEST_F(SnapshotRepairTest, ALostJournalDoesNotUndoSavedZerosAboveAParent) {
+  restart_hosts();
+  DiskHandle& disk = open_disk(1, "a");
+  for (const uint64_t offset : {4 * mebibyte, 2 * mebibyte}) {
+    EXPECT_TRUE(write_bytes(disk, offset, Bytes(block_size)));
+    flush_disk(disk);
+  }
+  crash_host(1);
+  lose_journal(1);
+  fence_host(1);
+  EXPECT_EQ(repair_and_list_losses(), Names{"a"});
+  EXPECT_EQ(read_disk("a").back(), -1);
 }
 
 }  // namespace

@@ -60,6 +60,14 @@ TEST_F(NameFilterTest, ResetColdStartAndRollbackVoidTheFilterAndItsRebuilds) {
   }
 }
 
+TEST_F(NameFilterTest, AResetKeepsTheVolumeEpochWhoseNamesAreChecked) {
+  view.volume_epoch = 3;
+  ASSERT_TRUE(apply_change(start_rebuild({1})));
+  ASSERT_TRUE(apply_change(NameFilterReset{}));
+  ASSERT_TRUE(apply_change(PairClosure{}));
+  EXPECT_EQ(view.name_filter.rebuilt_version.value_or(NameFilterVersion{}).volume_epoch, 3);
+}
+
 TEST_F(NameFilterTest, RefusesTheRebuildOfAnEndedEpochOrOfTheOnlyPair) {
   EXPECT_FALSE(apply_change(start_rebuild({1}), PairIndex{0}));
   view.added_targets.resize(targets_per_pair);

@@ -145,7 +145,8 @@ size_t MemoryDiskManager::probe_handles() {
   return std::ranges::count_if(probes_, [](Function<bool()>& probe) { return probe(); });
 }
 
-void MemoryDiskManager::list_disks(Callback<Result<std::vector<DiskInfo>>> done) {
+void MemoryDiskManager::list_disks(Callback<Result<std::vector<DiskInfo>>> done,
+                                   Cancellation /*cancellation*/) {
   run_operation([this, done = std::move(done)]() mutable {
     std::vector<DiskInfo> disks;
     for (const auto& [name, disk] : volume_) {

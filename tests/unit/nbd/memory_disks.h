@@ -50,11 +50,10 @@ class MemoryDiskManager final : public DiskManager {
   size_t probe_handles();
   size_t get_handle_count() const { return probes_.size(); }
 
-  void list_disks(Callback<Result<std::vector<DiskInfo>>> done) override;
+  void list_disks(Callback<Result<std::vector<DiskInfo>>> done, Cancellation cancellation) override;
   void find_disk(std::string name, Callback<Result<DiskInfo>> done) override;
-  void find_disk_passively(std::string name, Callback<Result<DiskInfo>> done) override {
-    find_disk(std::move(name), std::move(done));
-  }
+  void read_name_entry(std::string /*name*/, bool /*is_passive*/,
+                       Callback<Result<NameEntry>> /*done*/) override {}
   void check_names_are_free(std::vector<std::string> /*names*/, bool /*may_wait*/,
                             Callback<Status> /*done*/) override {}
   void open_disk(std::string name, Function<bool()> is_client_closed,

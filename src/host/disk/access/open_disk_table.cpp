@@ -269,6 +269,17 @@ std::vector<DiskInfo> OpenDiskTable::list_disks() const {
   return disks;
 }
 
+std::vector<uint64_t> OpenDiskTable::list_used_ids() const {
+  std::vector<uint64_t> ids;
+  for (const auto& [id, disk] : disks_) {
+    ids.push_back(id);
+    if (disk.chain && disk.chain->has_chain()) {
+      std::ranges::copy(disk.chain->get_chain().layer_ids, std::back_inserter(ids));
+    }
+  }
+  return ids;
+}
+
 void OpenDiskTable::wait_for_closed_clients(uint64_t disk_id, Callback<> done) {
   scan_waiters_[disk_id].push_back(std::move(done));
   scan_timer_->start_unless_pending(0s);

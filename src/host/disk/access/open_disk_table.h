@@ -135,6 +135,8 @@ class OpenDiskTable {
   // This host's part of that.
   void commit_writes(uint64_t disk_id, Callback<> done);
   std::vector<DiskInfo> list_disks() const;
+  // Returns the ids of those disks, and of the layers of their chains.
+  std::vector<uint64_t> list_used_ids() const;
   // For a command that has changed the disk's map. Does nothing while the disk is open.
   void release_unused_locks(uint64_t disk_id);
 

@@ -97,6 +97,31 @@ Task<Result<CatalogEntry>> Catalog::find_name_owner(std::string name) {
   co_return location.map([](const Location& found) { return found.entry; });
 }
 
+Task<Result<NameEntry>> Catalog::read_name_entry(std::string name) {
+  const Result<CatalogEntry> entry = co_await find_name_owner(name);
+  if (entry || entry.error().code != ErrorCode::not_found) {
+    co_return entry.map([](const CatalogEntry& disk) {
+      return NameEntry{disk.id, disk.is_unsettled() ? disk.move : std::nullopt};
+    });
+  }
+  NameEntry absence;
+  if (parse_snapshot_name(name)) {
+    const Result<CatalogEntry> snapshot = co_await find_export(name);
+    absence.is_snapshot = snapshot && snapshot->is_snapshot();
+  }
+  for (BlockIndex block = get_first_catalog_block(get_bucket(name));;
+       block += catalog_bucket_count) {
+    const auto page = co_await store_.pin_value<CatalogPage>(block, LockMode::shared);
+    if (!page) {
+      co_return forward_error(page);
+    }
+    absence.bucket_version += get_block_version(page->pin.get_bytes());
+    if (!page->value.has_next_page) {
+      co_return absence;
+    }
+  }
+}
+
 Task<Result<CatalogEntry>> Catalog::reload_entry(CatalogEntry entry) {
   const Result<Location> location = co_await locate_entry(entry.name, entry.id);
   co_return location.map([](const Location& found) { return found.entry; });
@@ -112,6 +137,20 @@ Task<Result<std::vector<CatalogEntry>>> Catalog::list_entries() {
     entries.insert(entries.end(), listed.page.entries.begin(), listed.page.entries.end());
   }
   co_return entries;
+}
+
+Task<Result<std::vector<CatalogEntry>>> Catalog::list_entries_with_other_pairs(
+    Cancellation cancellation) {
+  AdvisoryLockGuard lock;
+  if (cancellation.probe_caller) {
+    co_await lock.acquire(store_.get_volume(), departure_resource, LockMode::shared, true);
+    const Status status = co_await await_callback<Status>(
+        [&](auto done) { cancellation.probe_caller(std::move(done)); });
+    if (!status) {
+      co_return forward_error(status);
+    }
+  }
+  co_return co_await list_entries();
 }
 
 Task<bool> Catalog::acquire_scan_lock(AdvisoryLockGuard& lock, LockMode mode) {
@@ -172,12 +211,16 @@ Task<Status> Catalog::visit_bucket(uint32_t bucket, PageVisitor& visit) {
 
 // The space remains available because only the holder of the bucket's creation lock adds entries.
 Task<Result<BlockIndex>> Catalog::find_page_with_space(const CatalogEntry& entry,
-                                                       BlockIndex first_block) {
+                                                       BlockIndex first_block,
+                                                       DamagedPage damaged_page) {
   for (BlockIndex block = std::max(first_block, get_first_catalog_block(get_bucket(entry.name)));;
        block += catalog_bucket_count) {
     Transaction transaction =
         co_await store_.get_journal().start_transaction(page_transaction_size);
     auto page = co_await store_.pin_value<CatalogPage>(block, LockMode::exclusive);
+    if (!page && page.error().code == ErrorCode::corruption && damaged_page == DamagedPage::skip) {
+      continue;
+    }
     if (!page) {
       co_return forward_error(page);
     }
@@ -218,8 +261,9 @@ Task<Result<Pinned<SlotPool>>> Catalog::pin_pool_with_free_slot() {
                        slot_pool_count * slots_per_pool);
 }
 
-Task<Result<JournalPosition>> Catalog::insert_entry(CatalogEntry& entry, DiskPolicy policy) {
-  const Result<BlockIndex> block = co_await find_page_with_space(entry);
+Task<Result<JournalPosition>> Catalog::insert_entry(CatalogEntry& entry, DiskPolicy policy,
+                                                    DamagedPage damaged_page) {
+  const Result<BlockIndex> block = co_await find_page_with_space(entry, 0, damaged_page);
   if (!block) {
     co_return forward_error(block);
   }
@@ -266,7 +310,7 @@ Task<Result<JournalPosition>> Catalog::insert_entry(CatalogEntry& entry, DiskPol
 }
 
 Task<Status> Catalog::restore_entry(CatalogEntry entry) {
-  const Result<BlockIndex> block = co_await find_page_with_space(entry);
+  const Result<BlockIndex> block = co_await find_page_with_space(entry, 0, DamagedPage::skip);
   if (!block) {
     co_return forward_error(block);
   }

@@ -19,6 +19,12 @@ constexpr AdvisoryResource get_layer_resource(uint64_t layer_id) {
   return {AdvisoryNamespace::disk_maintenance, layer_id | uint64_t{1} << 62};
 }
 
+// The scans of one list of all pairs share it from before the first starts until their own has
+// ended. The source of a move is deleted under it, so one of them has the disk. No disk has this
+// id.
+inline constexpr AdvisoryResource departure_resource{AdvisoryNamespace::disk_maintenance,
+                                                     UINT64_MAX - 4};
+
 // For a request that has met an unsettled entry, or whose disk has left the pair meanwhile.
 tl::unexpected<Error> make_moved_disk_error(std::string_view name);
 
@@ -32,6 +38,9 @@ class Catalog {
     CatalogPage page;
   };
 
+  // Only a repair, which has frozen the damaged pages, may add an entry behind one.
+  enum class DamagedPage : uint8_t { fail, skip };
+
   explicit Catalog(MetadataStore& store) : store_(store) {}
 
   // The snapshots of a disk share one bucket.
@@ -42,6 +51,7 @@ class Catalog {
   Task<Result<CatalogEntry>> find_entry(std::string name);
   // The same, but it returns an unsettled entry.
   Task<Result<CatalogEntry>> find_name_owner(std::string name);
+  Task<Result<NameEntry>> read_name_entry(std::string name);
   // Returns the current state of `entry`, deleted or not, or ErrorCode::not_found.
   Task<Result<CatalogEntry>> reload_entry(CatalogEntry entry);
   // Returns the disk `name`, or else the complete snapshot that it names as DISK@SNAPSHOT.
@@ -57,6 +67,9 @@ class Catalog {
   Task<Result<std::vector<CatalogEntry>>> list_snapshots(uint64_t disk_id);
   // Includes deleted entries and snapshots.
   Task<Result<std::vector<CatalogEntry>>> list_entries();
+  // The same for one of the lists of all pairs. The caller's answer to the probe confirms that all
+  // hold `departure_resource`. Without a probe, it takes no further lock.
+  Task<Result<std::vector<CatalogEntry>>> list_entries_with_other_pairs(Cancellation cancellation);
   // These two find each disk that exists throughout the call exactly once. The second is not for a
   // passive store.
   Task<Result<std::vector<ListedPage>>> list_pages();
@@ -66,8 +79,9 @@ class Catalog {
 
   // Requires the creation lock of the bucket, and that the name is not taken. Does not commit. Sets
   // the id, which also becomes the head and the owner of a LayerRecord without an owner.
-  Task<Result<JournalPosition>> insert_entry(CatalogEntry& entry, DiskPolicy policy);
-  // The same for an entry whose header exists.
+  Task<Result<JournalPosition>> insert_entry(CatalogEntry& entry, DiskPolicy policy,
+                                             DamagedPage damaged_page = DamagedPage::fail);
+  // The same for a repair, and an entry whose header exists.
   Task<Status> restore_entry(CatalogEntry entry);
   // These two require the owner's maintenance lock, and complete at commit. The entry's encoded
   // size does not grow.
@@ -106,7 +120,8 @@ class Catalog {
   Task<Result<std::vector<uint64_t>>> list_layers(uint64_t head_id);
   Task<Result<CatalogEntry>> read_entry_copy(uint64_t disk_id);
   Task<Result<BlockIndex>> find_page_with_space(const CatalogEntry& entry,
-                                                BlockIndex first_block = 0);
+                                                BlockIndex first_block = 0,
+                                                DamagedPage damaged_page = DamagedPage::fail);
   Task<Result<Pinned<SlotPool>>> pin_slot_pool(uint32_t index);
   // Starts at the pool of this host, and skips one whose next free header is damaged.
   Task<Result<Pinned<SlotPool>>> pin_pool_with_free_slot();

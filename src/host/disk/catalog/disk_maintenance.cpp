@@ -15,6 +15,7 @@ namespace {
 
 // A deletion is about ten round trips and two commits, which concurrent deletions share.
 constexpr size_t delete_concurrency = 64;
+constexpr Duration departure_poll_interval = 2ms;
 constexpr Duration reservation_poll_interval = 50ms;
 
 uint64_t round_up(uint64_t value, uint64_t alignment) {
@@ -35,14 +36,6 @@ Status validate_names(const std::vector<std::string>& names) {
 }
 
 }  // namespace
-
-AdvisoryLock make_creation_lock(const std::vector<std::string>& names) {
-  const auto [first, last] = std::ranges::minmax_element(names, {}, Catalog::get_bucket);
-  return {.resource = creation_resource,
-          .begin = Catalog::get_bucket(*first),
-          .end = Catalog::get_bucket(*last) + 1,
-          .mode = LockMode::exclusive};
-}
 
 bool has_left_pair(const CatalogEntry& listed, const Result<CatalogEntry>& reloaded) {
   const bool is_gone =
@@ -75,20 +68,19 @@ Task<Status> DiskMaintenance::create_disks(std::vector<std::string> names, uint6
     co_return status;
   }
   const CatalogEntry prototype{.size = size};
-  co_return co_await insert_disks(std::move(names), prototype, policy, std::move(cancellation));
+  const NameClaim claim{.disk_names = std::move(names)};
+  co_return co_await insert_disks(claim, prototype, policy, std::move(cancellation));
 }
 
-Task<Status> DiskMaintenance::insert_disks(std::vector<std::string> names, CatalogEntry prototype,
+Task<Status> DiskMaintenance::insert_disks(NameClaim claim, CatalogEntry prototype,
                                            DiskPolicy policy, Cancellation cancellation) {
+  std::vector<std::string>& names = claim.disk_names;
   Status status = validate_names(names);
   if (!status || names.empty()) {
     co_return status;
   }
-  AdvisoryLockGuard lock;
-  co_await lock.acquire(store_.get_volume(), make_creation_lock(names), true);
-  status = co_await for_each_index(names.size(), scan_concurrency, [&](uint64_t index) {
-    return check_name_is_free(names[index]);
-  });
+  NameLocks locks;
+  status = co_await names_.claim_names(locks, claim, cancellation);
   if (status) {
     status = co_await confirm_change(cancellation);
   }
@@ -114,34 +106,6 @@ Task<Status> DiskMaintenance::insert_disks(std::vector<std::string> names, Catal
       : add_error_context(
             fmt::format("only the first {} of {} disks were created", created_count, names.size()),
             status);
-}
-
-Task<Status> DiskMaintenance::check_names_are_free(std::vector<std::string> names, bool may_wait) {
-  AdvisoryLock shared_lock =
-      names.empty() ? AdvisoryLock{.resource = creation_resource} : make_creation_lock(names);
-  shared_lock.mode = LockMode::shared;
-  AdvisoryLockGuard lock;
-  if (!co_await lock.acquire(store_.get_volume(), shared_lock, may_wait)) {
-    co_return make_error(ErrorCode::busy, "another request holds a creation lock");
-  }
-  const auto check_name = [&](uint64_t index) { return check_name_is_free(names[index]); };
-  const Status status = co_await for_each_index(names.size(), scan_concurrency, check_name);
-  // A crash could otherwise undo a deletion or a rename that this host has seen in its cache.
-  co_await store_.get_journal().commit(store_.get_journal().get_end_position());
-  co_return status;
-}
-
-Task<Status> DiskMaintenance::check_name_is_free(std::string name) {
-  const Result<CatalogEntry> entry = co_await catalog_.find_export(name);
-  if (entry) {
-    co_return make_error(ErrorCode::already_exists, "{} '{}' already exists",
-                         entry->is_snapshot() ? "snapshot" : "disk", name);
-  }
-  if (entry.error().code == ErrorCode::busy) {
-    co_return make_error(ErrorCode::already_exists, "disk '{}' already exists, and is moving",
-                         name);
-  }
-  co_return entry.error().code == ErrorCode::not_found ? Status{} : forward_error(entry);
 }
 
 Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names,
@@ -259,7 +223,7 @@ Task<Status> DiskMaintenance::grow_disk(CatalogEntry entry, uint64_t size) {
 }
 
 // Clients reconnect by name, so a disk is not renamed while it or a snapshot of it is open.
-Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name,
+Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name, bool is_recovery,
                                           Cancellation cancellation) {
   Status status = validate_disk_name(new_name);
   if (!status) {
@@ -278,14 +242,25 @@ Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name
   if (status = co_await exclude_snapshot_clients(snapshot_locks, *entry); !status) {
     co_return status;
   }
-  co_return co_await assign_name(*entry, std::move(new_name), std::move(cancellation));
+  co_return co_await assign_name(*entry, std::move(new_name), is_recovery, std::move(cancellation));
 }
 
 Task<Status> DiskMaintenance::assign_name(CatalogEntry entry, std::string new_name,
-                                          Cancellation cancellation) {
-  AdvisoryLockGuard creation_lock;
-  co_await creation_lock.acquire(store_.get_volume(), make_creation_lock({new_name}), true);
-  if (Status status = co_await check_name_is_free(new_name); !status) {
+                                          bool is_recovery, Cancellation cancellation) {
+  NameClaim claim{.is_recovery = is_recovery};
+  claim.disk_names.push_back(new_name);
+  if (entry.layer) {
+    const Result<std::vector<CatalogEntry>> snapshots = co_await catalog_.list_snapshots(entry.id);
+    if (!snapshots) {
+      co_return forward_error(snapshots);
+    }
+    for (const CatalogEntry& snapshot : *snapshots) {
+      claim.snapshot_names.push_back(
+          fmt::format("{}@{}", new_name, get_snapshot_name(snapshot.name)));
+    }
+  }
+  NameLocks locks;
+  if (Status status = co_await names_.claim_names(locks, claim, cancellation); !status) {
     co_return status;
   }
   if (Status status = co_await confirm_change(cancellation); !status) {
@@ -519,6 +494,17 @@ Task<Status> DiskMaintenance::truncate_disk(CatalogEntry entry, uint64_t size, b
 }
 
 Task<Status> DiskMaintenance::delete_unsettled_entry(CatalogEntry entry) {
+  // A queued request could deadlock two lists, each of which waits in one pair for the other.
+  AdvisoryLockGuard departure_lock;
+  while (entry.get_move_state() == MoveState::moved &&
+         !co_await departure_lock.acquire(
+             store_.get_volume(), {departure_resource, entry.id, entry.id + 1, LockMode::exclusive},
+             false)) {
+    co_await await_callback([this](auto done) {
+      store_.get_volume().probe_holders(departure_resource, std::move(done));
+    });
+    co_await sleep_for(store_.get_context().loop, departure_poll_interval);
+  }
   entry.move.reset();
   if (entry.layer) {
     entry.delete_layered_name();
@@ -529,6 +515,7 @@ Task<Status> DiskMaintenance::delete_unsettled_entry(CatalogEntry entry) {
   if (Status status = co_await catalog_.update_entry(entry); !status) {
     co_return status;
   }
+  departure_lock.release();
   co_return co_await finish_cleanup(entry);
 }
 

@@ -7,6 +7,7 @@
 #include "host/disk/access/client_summary_store.h"
 #include "host/disk/access/open_disk_table.h"
 #include "host/disk/catalog/layer_collector.h"
+#include "host/disk/catalog/name_claims.h"
 
 namespace fencevol {
 
@@ -14,35 +15,35 @@ namespace fencevol {
 // precedes every change that the caller requests after its timeout or exit.
 Task<Status> confirm_change(Cancellation cancellation);
 
-// Covers the catalog buckets of `names`, so creations in different buckets run concurrently.
-AdvisoryLock make_creation_lock(const std::vector<std::string>& names);
-
 // Whether a move may have taken the disk between the read of `listed` and its reload.
 bool has_left_pair(const CatalogEntry& listed, const Result<CatalogEntry>& reloaded);
 
 class DiskMaintenance {
  public:
   DiskMaintenance(const LayerContext& context, ClientSummaryStore& summaries,
-                  LayerCollector& collector)
+                  LayerCollector& collector, NameClaims& names)
       : store_(context.store),
         catalog_(context.catalog),
         io_(context.io),
         open_disks_(context.open_disks),
         cleanup_cancellation_(context.cancellation),
         summaries_(summaries),
-        collector_(collector) {}
+        collector_(collector),
+        names_(names) {}
+
+  NameClaims& get_name_claims() const { return names_; }
 
   Task<Status> create_disks(std::vector<std::string> names, uint64_t size, DiskPolicy policy,
                             Cancellation cancellation);
-  // As create_disks(), with the other fields of each entry from `prototype`.
-  Task<Status> insert_disks(std::vector<std::string> names, CatalogEntry prototype,
-                            DiskPolicy policy, Cancellation cancellation);
+  // As create_disks(), for the disk names of `claim`, with the other fields from `prototype`.
+  Task<Status> insert_disks(NameClaim claim, CatalogEntry prototype, DiskPolicy policy,
+                            Cancellation cancellation);
   Task<Status> delete_disks(std::vector<std::string> names, Cancellation cancellation);
   Task<Status> resize_disk(std::string name, uint64_t size, bool may_shrink,
                            Cancellation cancellation);
-  Task<Status> rename_disk(std::string name, std::string new_name, Cancellation cancellation);
-  // As DiskManager::check_names_are_free().
-  Task<Status> check_names_are_free(std::vector<std::string> names, bool may_wait);
+  // `is_recovery` is that of NameClaim.
+  Task<Status> rename_disk(std::string name, std::string new_name, bool is_recovery,
+                           Cancellation cancellation);
   Task<Status> set_policy(std::string name, DiskSettings settings, Cancellation cancellation);
   // Returns the disk's id. The caller announces the change.
   Task<Result<uint64_t>> set_limits(std::string name, DiskLimitsChange change,
@@ -61,7 +62,8 @@ class DiskMaintenance {
   // is open or reserved.
   Task<Status> exclude_clients(AdvisoryLockGuard& open_lock, uint64_t id, std::string name);
   // Replaces the stored entry by `entry` under `new_name`, in one transaction.
-  Task<Status> assign_name(CatalogEntry entry, std::string new_name, Cancellation cancellation);
+  Task<Status> assign_name(CatalogEntry entry, std::string new_name, bool is_recovery,
+                           Cancellation cancellation);
   // Zeroes the rest of the disk's last extent, before that becomes readable or immutable.
   Task<Status> discard_tail(CatalogEntry entry);
   // Requires that no handle of it is open. The caller collects the layers of a layered entry.
@@ -71,7 +73,6 @@ class DiskMaintenance {
   // Adds the id of a layered disk to `owner_ids`, whose layers the caller then collects.
   Task<Status> delete_disk(std::string name, Cancellation cancellation,
                            std::set<uint64_t>& owner_ids);
-  Task<Status> check_name_is_free(std::string name);
   Task<bool> acquire_lock(AdvisoryLockGuard& lock, uint64_t disk_id, bool wait);
 
   Task<Result<CatalogEntry>> read_head(CatalogEntry entry);
@@ -90,6 +91,7 @@ class DiskMaintenance {
   const Cancellation& cleanup_cancellation_;
   ClientSummaryStore& summaries_;
   LayerCollector& collector_;
+  NameClaims& names_;
   std::set<std::string> unsettled_names_;
 };
 

@@ -71,20 +71,20 @@ Task<Status> add_extent_usage(MetadataStore& store, MapEntry entry, MapEntry chi
   co_return {};
 }
 
-Task<Status> measure_usage(MetadataStore& store, const LayerGraph& graph,
-                           const CatalogEntry& snapshot, const Cancellation& cancellation,
-                           SnapshotUsage& usage) {
-  const std::vector<uint64_t> child_ids = graph.list_children(snapshot.get_head_id());
+// Measures the deletion of the only name of `layer_id`, whose children are then `child_ids`.
+Task<Status> add_layer_usage(MetadataStore& store, const LayerGraph& graph, uint64_t layer_id,
+                             std::vector<uint64_t> child_ids, const Cancellation& cancellation,
+                             SnapshotUsage& usage) {
+  const CatalogEntry& layer = *graph.find_entry(layer_id);
   // A layer with a clone or with several children stays whole after the snapshot's deletion.
   const bool is_reclaimable =
-      child_ids.empty() ||
-      (child_ids.size() == 1 &&
-       graph.find_entry(child_ids[0])->get_owner_id() == snapshot.get_owner_id());
-  for (uint64_t offset = 0; offset < snapshot.size; offset += map_block_span) {
+      child_ids.empty() || (child_ids.size() == 1 &&
+                            graph.find_entry(child_ids[0])->get_owner_id() == layer.get_owner_id());
+  for (uint64_t offset = 0; offset < layer.get_layer_size(); offset += map_block_span) {
     if (Status status = cancellation.check_caller(); !status) {
       co_return status;
     }
-    const Result<MapEntries> entries = co_await scan_map(store, snapshot.get_head_id(), offset);
+    const Result<MapEntries> entries = co_await scan_map(store, layer_id, offset);
     if (entries == MapEntries{}) {
       continue;
     }
@@ -106,6 +106,29 @@ Task<Status> measure_usage(MetadataStore& store, const LayerGraph& graph,
     }
   }
   co_return {};
+}
+
+// The deletion of a branch's last snapshot also lets a deleted branch point merge into the other.
+Task<Status> measure_usage(MetadataStore& store, const LayerGraph& graph,
+                           const CatalogEntry& snapshot, const Cancellation& cancellation,
+                           SnapshotUsage& usage) {
+  const CatalogEntry* head = graph.find_entry(snapshot.get_head_id());
+  if (head == nullptr) {
+    co_return {};  // A scan is not atomic.
+  }
+  const std::vector<uint64_t> child_ids = graph.list_children(head->id);
+  Status status = co_await add_layer_usage(store, graph, head->id, child_ids, cancellation, usage);
+  const CatalogEntry* parent = graph.find_entry(head->get_parent_id());
+  if (!status || !child_ids.empty() || parent == nullptr || graph.is_head(parent->id)) {
+    co_return status;
+  }
+  std::vector<uint64_t> sibling_ids = graph.list_children(parent->id);
+  std::erase(sibling_ids, head->id);
+  SnapshotUsage parent_usage;
+  status =
+      co_await add_layer_usage(store, graph, parent->id, sibling_ids, cancellation, parent_usage);
+  usage.exclusive_bytes += parent_usage.exclusive_bytes;
+  co_return status;
 }
 
 SnapshotInfo describe_snapshot(const LayerGraph& graph, const CatalogEntry& snapshot,
@@ -279,7 +302,8 @@ Task<Status> fill_disk_usage(MetadataStore& store, Catalog& catalog, BlockCounts
 Task<Result<std::vector<DiskUsage>>> describe_disk_usage(MetadataStore& store, Catalog& catalog,
                                                          ListDiskUsageRequest request,
                                                          Cancellation cancellation) {
-  const Result<std::vector<CatalogEntry>> entries = co_await catalog.list_entries();
+  const Result<std::vector<CatalogEntry>> entries =
+      co_await catalog.list_entries_with_other_pairs(cancellation);
   if (!entries) {
     co_return forward_error(entries);
   }

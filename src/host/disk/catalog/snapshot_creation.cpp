@@ -49,7 +49,10 @@ Task<Result<SnapshotCreation>> SnapshotMaintenance::try_create_snapshots(
     co_return make_error(ErrorCode::already_exists, "snapshot '{}' already exists",
                          existing->get_text());
   }
-  Status status = co_await run_step(operands, &SnapshotMaintenance::check_no_disk_has_name);
+  std::vector<std::string> texts;
+  std::ranges::transform(operands, std::back_inserter(texts), &Operand::get_text);
+  NameLocks name_locks;
+  Status status = co_await claim_snapshot_names(name_locks, texts, cancellation);
   if (!status) {
     co_return forward_error(status);
   }
@@ -119,13 +122,12 @@ Task<Status> SnapshotMaintenance::append_if_open(HostId host, uint64_t disk_id,
   co_return {};
 }
 
-// Such a disk would hide the snapshot's export.
-Task<Status> SnapshotMaintenance::check_no_disk_has_name(Operand& operand) {
-  const Result<CatalogEntry> disk = co_await catalog_.find_entry(operand.get_text());
-  if (disk) {
-    co_return make_error(ErrorCode::already_exists, "a disk has the name '{}'", disk->name);
-  }
-  co_return disk.error().code == ErrorCode::not_found ? Status{} : forward_error(disk);
+// A disk with such a name would hide the snapshot's export.
+Task<Status> SnapshotMaintenance::claim_snapshot_names(NameLocks& locks,
+                                                       std::vector<std::string> texts,
+                                                       Cancellation cancellation) {
+  return maintenance_.get_name_claims().claim_names(locks, {.snapshot_names = std::move(texts)},
+                                                    std::move(cancellation));
 }
 
 Task<Status> SnapshotMaintenance::open_disk(Operand& operand) {

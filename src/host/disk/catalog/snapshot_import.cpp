@@ -27,14 +27,22 @@ Task<Status> SnapshotMaintenance::import_difference(ImportDifferenceRequest requ
   if (!base) {
     co_return forward_error(base);
   }
+  NameLocks name_locks;
+  texts.resize(1);
+  if (status = co_await claim_snapshot_names(name_locks, texts, cancellation); !status) {
+    co_return status;
+  }
   if (!request.is_commit) {
+    name_locks.release_locks();
     // The layers do not get `was_cloned`, which would make each later merge copy the whole disk.
     // A temporary clone that `force` restores can show only data of the disk that it is for.
     const CatalogEntry clone{
         .size = request.size,
         .layer = LayerRecord{.parent_id = base->get_head_id(), .size = request.size}};
-    co_return co_await maintenance_.insert_disks(std::vector{request.temporary_name}, clone,
-                                                 DiskPolicy::single_writer, cancellation);
+    NameClaim claim;
+    claim.disk_names.push_back(request.temporary_name);
+    co_return co_await maintenance_.insert_disks(claim, clone, DiskPolicy::single_writer,
+                                                 cancellation);
   }
   Operand& temporary = is_first ? operands.back() : operands.front();
   if (temporary.disk.get_head_id() != temporary.disk.id || temporary.disk.size != request.size ||
@@ -49,6 +57,7 @@ Task<Status> SnapshotMaintenance::import_difference(ImportDifferenceRequest requ
   if (status) {
     status = co_await adopt_layer(destination, temporary.disk, request.content_id);
   }
+  name_locks.release_locks();
   const Status collection_status = co_await collect_layers(operands);
   co_return status.and_then([&] {
     return add_error_context("the snapshot is imported, but an empty layer remains",
@@ -80,9 +89,6 @@ Task<Result<CatalogEntry>> SnapshotMaintenance::find_import_base(
                          base_text);
   }
   Status status = maintenance_.validate_size(request.size);
-  if (status) {
-    status = co_await check_no_disk_has_name(operand);
-  }
   if (status) {
     status = co_await exclude_disk_clients(operand);
   }

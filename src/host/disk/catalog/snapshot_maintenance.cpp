@@ -224,8 +224,8 @@ Task<Status> SnapshotMaintenance::clone_snapshot(CloneRequest request, Cancellat
   const CatalogEntry clone{
       .size = snapshot.size,
       .layer = LayerRecord{.parent_id = snapshot.get_head_id(), .size = snapshot.size}};
-  co_return co_await maintenance_.insert_disks(std::move(request.names), clone, request.policy,
-                                               cancellation);
+  const NameClaim claim{.disk_names = std::move(request.names)};
+  co_return co_await maintenance_.insert_disks(claim, clone, request.policy, cancellation);
 }
 
 Task<Status> SnapshotMaintenance::erase_existing_clones(std::vector<std::string>& names,

@@ -60,7 +60,8 @@ class SnapshotMaintenance {
   static void release_disks(Operands& operands);
   Task<std::vector<std::string>> find_open_hosts(Operands& operands);
   Task<Status> append_if_open(HostId host, uint64_t disk_id, std::set<std::string>& hosts);
-  Task<Status> check_no_disk_has_name(Operand& operand);
+  Task<Status> claim_snapshot_names(NameLocks& locks, std::vector<std::string> texts,
+                                    Cancellation cancellation);
   Task<Status> open_disk(Operand& operand);
   Task<Status> add_layer_record(CatalogEntry& disk);
   static Status check_layer_count(const CatalogEntry& disk, const LayerChain& chain);

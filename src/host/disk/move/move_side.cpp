@@ -192,7 +192,8 @@ Task<Status> MoveSide::commit_move() {
   co_return status.map([&] { entry_ = entry; });
 }
 
-Task<Status> MoveSide::create_destination(CatalogEntry source, Cancellation cancellation) {
+Task<Status> MoveSide::create_destination(CatalogEntry source, bool moves_clients,
+                                          Cancellation cancellation) {
   if (Status status = co_await context_.foreign_data.recover_volume(); !status) {
     co_return status;
   }
@@ -202,9 +203,10 @@ Task<Status> MoveSide::create_destination(CatalogEntry source, Cancellation canc
   }
   CatalogEntry prototype{.size = source.size, .move = source.move};
   prototype.move->state = MoveState::incoming;
-  const std::vector<std::string> names{source.name};
+  NameClaim claim{.source = source.move->source, .moves_clients = moves_clients};
+  claim.disk_names.push_back(source.name);
   if (Status status = co_await context_.maintenance.insert_disks(
-          names, prototype, DiskPolicy::single_writer, std::move(cancellation));
+          claim, prototype, DiskPolicy::single_writer, std::move(cancellation));
       !status) {
     co_return status;
   }
@@ -320,11 +322,11 @@ Task<Status> MoveSide::activate_entry() {
   co_return status.map([&] { entry_ = entry; });
 }
 
-Task<Status> MoveSide::activate_renamed_entry(std::string new_name, Cancellation cancellation) {
+Task<Status> MoveSide::activate_renamed_entry(std::string new_name) {
   CatalogEntry entry = std::exchange(entry_, {});
   entry.move.reset();
   return context_.maintenance.assign_name(std::move(entry), std::move(new_name),
-                                          std::move(cancellation));
+                                          /*is_recovery=*/true, {});
 }
 
 Task<Status> MoveSide::delete_entry() {

@@ -62,8 +62,9 @@ class MoveSide {
   Task<Result<DiskHeader>> read_header();
   Task<Status> commit_move();
 
-  // For the destination. `cancellation` confirms the name, as for a creation.
-  Task<Status> create_destination(CatalogEntry source, Cancellation cancellation);
+  // For the destination.
+  Task<Status> create_destination(CatalogEntry source, bool moves_clients,
+                                  Cancellation cancellation);
   // Zero blocks become reservations if they have space in the source, and otherwise holes. With
   // `is_first_pass`, the range is known to be a hole.
   Task<Status> write_range(uint64_t offset, ChunkContent content, bool is_first_pass);
@@ -87,8 +88,7 @@ class MoveSide {
 
   // These three require get_entry(). The first two make it an ordinary disk.
   Task<Status> activate_entry();
-  // `cancellation` confirms `new_name`, as for a creation.
-  Task<Status> activate_renamed_entry(std::string new_name, Cancellation cancellation);
+  Task<Status> activate_renamed_entry(std::string new_name);
   Task<Status> delete_entry();
   // Admits new clients again.
   Task<Status> close_disk();

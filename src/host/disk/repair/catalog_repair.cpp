@@ -1,6 +1,7 @@
 #include "host/disk/repair/catalog_repair.h"
 
-#include "host/disk/repair/lost_data.h"
+#include "host/disk/access/open_disk_table.h"
+#include "host/disk/repair/entry_restoration.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -13,23 +14,35 @@ Value decode_payload(const BlockPin& pin, size_t offset = 0) {
   return Decoder(get_block_payload(pin.get_bytes()).subspan(offset)).read(value) ? value : Value{};
 }
 
-// Each counter of a header is at most its block's version, so the new ones exceed all earlier ones.
-// Every client that opened the disk before is then superseded (I6).
-DiskHeader make_rebuilt_header(uint64_t disk_id, DiskPolicy policy, uint64_t version) {
-  const uint64_t writer_open_number = policy == DiskPolicy::single_writer ? version : 0;
-  return {.id = disk_id,
+// Each counter of a header is at most its block's version, unless a move has copied it. The new
+// ones exceed all earlier ones, so every client that opened the disk before is superseded (I6).
+DiskHeader make_rebuilt_header(DiskHeader header, uint64_t block_version) {
+  const uint64_t version = 1 + std::max({block_version, header.open_count, header.writer.revision,
+                                         header.attachments.reset_count, header.limits_revision});
+  const uint64_t writer_open_number =
+      header.writer.policy == DiskPolicy::single_writer ? version : 0;
+  header.open_count = header.last_foreign_open = header.limits_revision = version;
+  header.last_opener = {};
+  header.writer = {.revision = version,
+                   .revocation_revision = version,
+                   .policy = header.writer.policy,
+                   .host = HostId{max_host_count},
+                   .open_number = writer_open_number,
+                   .grant_revision = writer_open_number};
+  header.early_openers = {};
+  header.attachments = {.reset_count = version};
+  header.plain_hosts = {.has_stale_client = true};
+  return header;
+}
+
+// In place of the lost settings, it has those under which no client loses a write.
+DiskHeader make_substitute_header(const CatalogEntry& entry) {
+  const bool is_disk = entry.get_owner_id() == entry.id;
+  return {.id = entry.id,
           .is_in_use = true,
-          .open_count = version,
-          .last_foreign_open = version,
-          .writer = {.revision = version,
-                     .revocation_revision = version,
-                     .policy = policy,
-                     .host = HostId{max_host_count},
-                     .open_number = writer_open_number,
-                     .grant_revision = writer_open_number},
-          .attachments = {.reset_count = version},
+          .writer = {.policy = is_disk ? DiskPolicy::single_writer : DiskPolicy::shared},
           .is_policy_declared = true,
-          .plain_hosts = {.has_stale_client = true}};
+          .is_write_through = is_disk};
 }
 
 }  // namespace
@@ -80,36 +93,70 @@ Task<Result<std::optional<CatalogRepair::UsedSlot>>> CatalogRepair::read_slot(ui
   if (block.state == BlockState::lost) {
     // Each reuse of the slot took a record of the shard's log, so this generation is new.
     used.header.id = block.version / versions_per_lsn * disk_slot_count + slot;
-    // P8: a client uses the slot's map blocks, and only its id keeps the slot from being reused.
-    if (const auto open = std::ranges::find(open_disk_ids_, slot, get_disk_slot);
-        open != open_disk_ids_.end()) {
-      used.header = {.id = *open, .is_in_use = true};
-    }
   }
   co_return used;
 }
 
-Task<Status> CatalogRepair::repair_pages() {
-  Status status = co_await find_missing_entries();
-  while (status && !damaged_pages_.empty()) {
-    status = co_await for_each_index(damaged_pages_.size(), 1, [this](uint64_t index) {
-      return rebuild_page(damaged_pages_[index]);
-    });
-    if (status) {
-      status = co_await find_missing_entries();
+Task<Result<bool>> CatalogRepair::repair_pages(NameClaims& claims, Cancellation cancellation) {
+  if (Status status = co_await find_missing_entries(); !status) {
+    co_return forward_error(status);
+  }
+  std::set<std::string> names;
+  for (const auto& [id, entry] : graph_.get_entries()) {
+    if (entry.is_disk() && !missing_entries_.contains(get_disk_slot(id))) {
+      names.insert(entry.name);
     }
   }
-  for (auto next = missing_entries_.begin(); status && next != missing_entries_.end(); ++next) {
-    status = co_await insert_missing_entry(next->second);
+  DerivedCatalog derived = derive_lost_entries(graph_, co_await identify_lost_slots());
+  std::vector<CatalogEntry> remaining_entries;
+  for (auto& [slot, entry] : missing_entries_) {
+    if (entry.is_disk() && !names.insert(entry.name).second) {
+      entry.name.clear();
+      derived.entries.push_back({entry});
+    } else if (!add_to_damaged_page(entry)) {
+      remaining_entries.push_back(entry);
+    }
   }
-  co_return status;
+  EntryRestoration restoration(store_, catalog_, claims, std::move(names), std::move(cancellation),
+                               report_);
+  const Result<bool> is_restored = co_await restoration.restore_entries(std::move(derived));
+  if (!is_restored || !*is_restored) {
+    co_return is_restored;
+  }
+  Status status;
+  for (auto entry = remaining_entries.begin(); status && entry != remaining_entries.end();
+       ++entry) {
+    report_.actions.push_back(fmt::format("returned disk {} to the catalog as '{}' with {} bytes",
+                                          entry->id, entry->name, entry->size));
+    status = co_await catalog_.restore_entry(*entry);
+  }
+  // The last of these makes scans succeed again, so no entry is missing then.
+  for (auto page = damaged_pages_.begin(); status && page != damaged_pages_.end(); ++page) {
+    status = co_await rebuild_page(page->first, page->second);
+  }
+  if (status && (!damaged_pages_.empty() || !missing_entries_.empty() || !lost_slots_.empty())) {
+    status = co_await find_missing_entries();
+  }
+  co_return status.map([] { return true; });
+}
+
+bool CatalogRepair::add_to_damaged_page(const CatalogEntry& entry) {
+  for (auto& [block, page] : damaged_pages_) {
+    if (get_catalog_bucket(block) == Catalog::get_bucket(entry.name) && page.has_space_for(entry)) {
+      page.entries.push_back(entry);
+      return true;
+    }
+  }
+  return false;
 }
 
 // No disk is created meanwhile, and a deletion removes the entry and frees the header at once.
 Task<Status> CatalogRepair::find_missing_entries() {
   listed_slots_.clear();
+  graph_ = LayerGraph();
   damaged_pages_.clear();
   missing_entries_.clear();
+  lost_slots_.clear();
   Status status = co_await for_each_index(catalog_bucket_count, scan_concurrency,
                                           [this](uint64_t bucket) { return scan_bucket(bucket); });
   if (status) {
@@ -128,10 +175,10 @@ Task<Status> CatalogRepair::scan_bucket(uint32_t bucket) {
     const auto page = decode_payload<CatalogPage>(*pin);
     for (const CatalogEntry& entry : page.entries) {
       listed_slots_.insert(get_disk_slot(entry.id));
-      has_layers_ |= entry.layer.has_value();
+      graph_.set_entry(entry);
     }
     if (is_block_damaged(pin->get_bytes())) {
-      damaged_pages_.push_back(block);
+      damaged_pages_[block] = page;
     } else if (!page.has_next_page) {
       co_return {};
     }
@@ -150,19 +197,47 @@ Task<Status> CatalogRepair::scan_pool(uint32_t pool) {
     }
     if (used.header.is_in_use && used.entry_copy.id == used.header.id) {
       missing_entries_[used.slot] = used.entry_copy;
-      has_layers_ |= used.entry_copy.layer.has_value();
+      graph_.set_entry(used.entry_copy);
       continue;
     }
     const Result<uint64_t> size = co_await measure_map_size(used.slot);
     if (!size) {
       co_return forward_error(size);
     }
-    if (used.header.is_in_use || *size != 0) {
-      missing_entries_[used.slot] = {.id = used.header.id,
-                                     .size = std::max<uint64_t>(*size, extent_size)};
-    }
+    lost_slots_[used.slot] = {
+        .id = used.header.id, .map_size = *size, .is_open = used.header.is_in_use};
   }
   co_return {};
+}
+
+// P8: only its id keeps a slot that a client reads from being reused.
+Task<std::vector<LostSlot>> CatalogRepair::identify_lost_slots() {
+  for (const uint64_t id : open_disk_ids_) {
+    if (const auto slot = lost_slots_.find(get_disk_slot(id)); slot != lost_slots_.end()) {
+      AdvisoryLockGuard lock;
+      const bool is_closed = co_await lock.acquire(store_.get_volume(), get_open_resource(id),
+                                                   LockMode::exclusive, false);
+      slot->second.id = id;
+      slot->second.is_open |= !is_closed;
+      slot->second.is_in_open_chain = true;
+    }
+  }
+  for (const auto& [entry_id, entry] : graph_.get_entries()) {
+    for (const uint64_t id : {entry.get_head_id(), entry.get_parent_id(), entry.get_owner_id()}) {
+      if (const auto slot = lost_slots_.find(get_disk_slot(id)); slot != lost_slots_.end()) {
+        slot->second.id = id;
+      }
+    }
+  }
+  std::vector<LostSlot> slots;
+  for (const auto& [index, slot] : lost_slots_) {
+    // Without a damaged page, a slot that nothing uses was free.
+    if (!damaged_pages_.empty() || slot.is_in_open_chain || slot.is_open || slot.map_size != 0 ||
+        graph_.is_needed(slot.id) || !graph_.list_owned_layers(slot.id).empty()) {
+      slots.push_back(slot);
+    }
+  }
+  co_return slots;
 }
 
 Task<Result<uint64_t>> CatalogRepair::measure_map_size(uint32_t slot) {
@@ -186,98 +261,20 @@ Task<Status> CatalogRepair::measure_map_block(BlockIndex block, uint64_t& size) 
 }
 
 // The entries return with the page, so that no interruption leaves their names free.
-Task<Status> CatalogRepair::rebuild_page(BlockIndex block) {
+Task<Status> CatalogRepair::rebuild_page(BlockIndex block, CatalogPage page) {
   Result<BlockPin> pin = co_await pin_block(block + catalog_bucket_count, LockMode::shared);
   if (!pin) {
     co_return forward_error(pin);
   }
-  const bool has_next_page = get_block_version(pin->get_bytes()) != 0;
+  page.has_next_page = get_block_version(pin->get_bytes()) != 0;
   pin->unpin();
   pin = co_await pin_block(block, LockMode::exclusive);
   if (!pin || !is_block_damaged(pin->get_bytes())) {
     co_return pin ? Status{} : forward_error(pin);
   }
-  CatalogPage page{has_next_page, decode_payload<CatalogPage>(*pin).entries};
-  for (const auto& [slot, entry] : missing_entries_) {
-    if (!entry.name.empty() && Catalog::get_bucket(entry.name) == get_catalog_bucket(block) &&
-        page.has_space_for(entry)) {
-      page.entries.push_back(entry);
-    }
-  }
   store_.replace_value(*pin, page);
   report_.actions.push_back(
       fmt::format("rebuilt {} with {} disks", describe_metadata_block(block), page.entries.size()));
-  co_return {};
-}
-
-Task<Status> CatalogRepair::insert_missing_entry(CatalogEntry entry) {
-  const bool is_name_lost = entry.name.empty();
-  for (uint64_t number = entry.id;; entry.name = fmt::format("recovered-{}", number++)) {
-    const Result<CatalogEntry> owner = co_await catalog_.find_entry(entry.name);
-    if (!owner && owner.error().code != ErrorCode::not_found) {
-      co_return forward_error(owner);
-    }
-    if (!owner && !entry.name.empty()) {
-      break;
-    }
-  }
-  if (is_name_lost && has_layers_) {
-    if (Status status = co_await mark_holes_lost(entry); !status) {
-      co_return status;
-    }
-  }
-  // The slot of a lost header may be on the free list. repair_slot_pools() rebuilds the pool.
-  if (is_name_lost) {
-    auto pool = co_await store_.pin_value<SlotPool>(
-        slot_pool_region_begin + get_slot_pool(get_disk_slot(entry.id)), LockMode::exclusive);
-    if (!pool) {
-      co_return forward_error(pool);
-    }
-    store_.replace_value(pool->pin, SlotPool::make_substitute(0));
-  }
-  report_.actions.push_back(fmt::format("returned disk {} to the catalog as '{}' with {} bytes{}",
-                                        entry.id, entry.name, entry.size,
-                                        is_name_lost ? "; its name and exact size are lost" : ""));
-  co_return co_await catalog_.restore_entry(entry);
-}
-
-// The lost entry may have had a parent, whose data its holes and absent blocks showed. So only the
-// blocks that its own layer holds stay readable.
-Task<Status> CatalogRepair::mark_holes_lost(CatalogEntry entry) {
-  for (uint64_t offset = 0; offset < entry.size; offset += map_block_span) {
-    const BlockIndex block = get_map_block(entry.id, offset / extent_size);
-    Result<BlockPin> pin = co_await store_.pin_block(block, LockMode::exclusive);
-    if (!pin) {
-      co_return forward_error(pin);
-    }
-    auto entries = decode_payload<MapEntries>(*pin);
-    for (uint32_t index = 0; index < entries.size(); ++index) {
-      const uint64_t disk_extent = offset / extent_size + index;
-      const MapEntry mapping = get_mapping(entries[index]);
-      if (entries[index] != mapping || disk_extent * extent_size >= entry.size) {
-        continue;
-      }
-      BlockMask held_blocks;
-      if (mapping != 0) {
-        held_blocks = co_await await_callback<BlockMask>([&](auto done) {
-          store_.get_volume().get_mapped_blocks(store_.get_geometry().get_address(mapping - 1),
-                                                BlockMask::make_full(), false, std::move(done));
-        });
-      }
-      if (held_blocks != BlockMask::make_full()) {
-        entries[index] |= lost_entry_flag;
-        const Status status =
-            co_await reset_overwrite_mask(store_, entry.id, disk_extent, entry.size, held_blocks);
-        if (!status) {
-          co_return status;
-        }
-      }
-    }
-    if (Status status = co_await record_loss(store_, get_map_position(block)); !status) {
-      co_return status;
-    }
-    store_.get_journal().replace_block(*pin, encode(entries), get_block_state(pin->get_bytes()));
-  }
   co_return {};
 }
 
@@ -303,18 +300,17 @@ Task<Status> CatalogRepair::repair_header(const CatalogEntry& entry) {
   }
   auto header = decode_payload<DiskHeader>(*pin);
   header.apply_default_policy();
-  const bool has_policy = header.is_in_use && header.id == entry.id;
-  if (!has_policy || is_block_damaged(pin->get_bytes())) {
-    const DiskLimits limits = has_policy ? header.limits : DiskLimits{};
-    header =
-        make_rebuilt_header(entry.id, has_policy ? header.writer.policy : DiskPolicy::single_writer,
-                            get_block_version(pin->get_bytes()) + 1);
-    header.limits = limits;
-    header.limits_revision = header.writer.revision;
+  const bool has_settings = header.is_in_use && header.id == entry.id;
+  if (!has_settings || is_block_damaged(pin->get_bytes())) {
+    header = make_rebuilt_header(has_settings ? header : make_substitute_header(entry),
+                                 get_block_version(pin->get_bytes()));
     rebuilt_disk_ids_.push_back(entry.id);
     report_.actions.push_back(fmt::format(
         "rebuilt the header of disk '{}'{}", entry.name,
-        has_policy ? "" : "; its policy is now single-writer, and its clients must be restarted"));
+        has_settings || !entry.is_disk()
+            ? ""
+            : "; its clients must be restarted. Its settings are lost, so it is now single-writer "
+              "and write-through, and has no rate limits; see `fencevol disk set`"));
   }
   Bytes payload(entry_copy_offset + get_encoded_size(entry));
   encode_into(payload.data(), header);

@@ -5,7 +5,8 @@
 #include <map>
 #include <set>
 
-#include "host/disk/catalog/catalog.h"
+#include "host/disk/catalog/name_claims.h"
+#include "host/disk/repair/lost_entries.h"
 
 namespace fencevol {
 
@@ -20,8 +21,9 @@ class CatalogRepair {
         open_disk_ids_(options.open_disk_ids),
         report_(report) {}
 
-  // Afterwards, every page is intact and every disk is in the catalog.
-  Task<Status> repair_pages();
+  // Afterwards, every page is intact and every disk is in the catalog. Returns false as
+  // EntryRestoration::restore_entries() does.
+  Task<Result<bool>> repair_pages(NameClaims& claims, Cancellation cancellation);
   // These two require repair_pages(), in this order.
   Task<Status> repair_headers();
   Task<Status> repair_slot_pools();
@@ -33,7 +35,7 @@ class CatalogRepair {
   struct UsedSlot {
     uint32_t slot = 0;
     BlockState state{};
-    // If the block is lost: has a new id, and is not in use, unless the slot's disk is open.
+    // If the block is lost: has a new id, and is not in use.
     DiskHeader header;
     CatalogEntry entry_copy;
   };
@@ -43,16 +45,17 @@ class CatalogRepair {
   Task<Result<std::vector<UsedSlot>>> read_pool_slots(uint32_t pool);
   Task<Result<std::optional<UsedSlot>>> read_slot(uint32_t slot);
 
-  // Sets the three members below.
+  // Sets the last five members.
   Task<Status> find_missing_entries();
   Task<Status> scan_bucket(uint32_t bucket);
   Task<Status> scan_pool(uint32_t pool);
   // Returns the end of the slot's last map block that is not empty.
   Task<Result<uint64_t>> measure_map_size(uint32_t slot);
   Task<Status> measure_map_block(BlockIndex block, uint64_t& size);
-  Task<Status> rebuild_page(BlockIndex block);
-  Task<Status> insert_missing_entry(CatalogEntry entry);
-  Task<Status> mark_holes_lost(CatalogEntry entry);
+  Task<std::vector<LostSlot>> identify_lost_slots();
+  // Returns false if no element of `damaged_pages_` in the entry's bucket has space for it.
+  bool add_to_damaged_page(const CatalogEntry& entry);
+  Task<Status> rebuild_page(BlockIndex block, CatalogPage page);
 
   Task<Status> repair_header(const CatalogEntry& entry);
   Task<Status> repair_slot_pool(uint32_t index);
@@ -65,9 +68,10 @@ class CatalogRepair {
   RepairReport& report_;
   std::vector<uint64_t> rebuilt_disk_ids_;
   std::set<uint32_t> listed_slots_;
-  bool has_layers_ = false;  // An entry has a LayerRecord.
-  std::vector<BlockIndex> damaged_pages_;
-  std::map<uint32_t, CatalogEntry> missing_entries_;  // By slot. A name that is lost is empty.
+  LayerGraph graph_;  // The listed and the missing entries.
+  std::map<BlockIndex, CatalogPage> damaged_pages_;
+  std::map<uint32_t, CatalogEntry> missing_entries_;  // By slot. Only their headers have them.
+  std::map<uint32_t, LostSlot> lost_slots_;           // Neither a page nor a header has the entry.
 };
 
 }  // namespace fencevol

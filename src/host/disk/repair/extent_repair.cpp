@@ -208,10 +208,10 @@ class ExtentRepair {
     const MapPosition position = get_map_position(pin.get_block());
     const uint64_t size = findings_.slot_sizes[position.slot];
     // The flags of an earlier loss are gone with a lost block, and have left no unmapped data.
-    // So are the opaque flags, without which a hole would show the data of the parent.
+    // Above a parent, a lost opaque flag or a lost extent of zeros would show the parent's data.
     const bool is_lost = get_block_state(pin.get_bytes()) == BlockState::lost;
     Result<bool> are_holes_lost =
-        has_unmapped_data_ || (is_lost && findings_.child_slots.contains(position.slot));
+        has_unmapped_data_ || findings_.child_slots.contains(position.slot);
     if (!*are_holes_lost && is_lost) {
       are_holes_lost = co_await has_recorded_loss(store_, position);
     }

@@ -34,6 +34,12 @@ Task<Result<bool>> rewrite_intact_block(MetadataStore& store, BlockIndex block) 
   co_return true;
 }
 
+bool is_read_by_owner(const LayerGraph& graph, const CatalogEntry& layer) {
+  return std::ranges::any_of(graph.list_owned_layers(layer.get_owner_id()), [&](uint64_t id) {
+    return std::ranges::count(graph.list_chain(*graph.find_entry(id)), layer.id) != 0;
+  });
+}
+
 }  // namespace
 
 // An exclusive pin replaces a damaged block of these kinds.
@@ -67,13 +73,7 @@ Task<Result<RepairReport>> MetadataRepair::run_repair(RepairOptions options,
       return rewrite_cached_block(options.damaged_blocks[index], report);
     });
   } else {
-    // The creation lock of all buckets also excludes other repairs.
-    AdvisoryLockGuard lock;
-    co_await lock.acquire(store_.get_volume(), creation_resource, LockMode::exclusive, true);
-    if (status = co_await confirm_change(cancellation); !status) {
-      co_return forward_error(status);
-    }
-    Task<Status> rebuild = rebuild_metadata(options, lock, cancellation, report);
+    Task<Status> rebuild = rebuild_metadata(options, cancellation, report);
     if (options.allows_degraded) {
       rebuild = stamps_.run_degraded_repair(std::move(rebuild));
     }
@@ -123,13 +123,27 @@ Task<Status> MetadataRepair::rewrite_cached_block(BlockIndex block, RepairReport
   co_return status;
 }
 
-// Releases `lock`, which is the creation lock.
-Task<Status> MetadataRepair::rebuild_metadata(const RepairOptions& options, AdvisoryLockGuard& lock,
+Task<Status> MetadataRepair::rebuild_metadata(const RepairOptions& options,
                                               Cancellation cancellation, RepairReport& report) {
   const std::vector<BlockIndex>& damaged_blocks = options.damaged_blocks;
   CatalogRepair catalog_repair(store_, catalog_, options, report);
+  NameClaims& claims = maintenance_.get_name_claims();
+  AdvisoryLockGuard lock;
+  Status status;
+  for (uint64_t retry_count = 0;; ++retry_count) {
+    // The creation lock of all buckets also excludes other repairs.
+    co_await lock.acquire(store_.get_volume(), creation_resource, LockMode::exclusive, true);
+    if (status = co_await confirm_change(cancellation); !status) {
+      co_return status;
+    }
+    const Result<bool> is_repaired = co_await catalog_repair.repair_pages(claims, cancellation);
+    if (status = is_repaired.map([](bool) {}); !status || *is_repaired) {
+      break;
+    }
+    lock.release();
+    co_await claims.wait_for_retry(retry_count);
+  }
   std::vector<BlockIndex> map_blocks;
-  Status status = co_await catalog_repair.repair_pages();
   // The recovery can need the whole catalog.
   if (status) {
     status = co_await foreign_data_.recover_volume();
@@ -278,10 +292,15 @@ Task<Status> MetadataRepair::accept_disk(std::string name, Cancellation cancella
   if (Status status = co_await confirm_change(cancellation); !status) {
     co_return status;
   }
+  const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
+  if (!entries) {
+    co_return forward_error(entries);
+  }
+  const LayerGraph graph(*entries);
   uint64_t extent_count = 0;
   for (const CatalogEntry& layer : *layers) {
-    // Only the owner of a template can validate the data that all its clones read.
-    if (layer.get_owner_id() != layers->front().get_owner_id()) {
+    // A template validates the data that all its clones read, for as long as it has that data.
+    if (layer.get_owner_id() != layers->front().get_owner_id() && is_read_by_owner(graph, layer)) {
       break;
     }
     const Result<uint64_t> count = co_await accept_unverified_data(store_, stamps_, layer);
@@ -293,6 +312,23 @@ Task<Status> MetadataRepair::accept_disk(std::string name, Cancellation cancella
   report.actions.push_back(
       fmt::format("accepted {} unverified extents of disk '{}'", extent_count, name));
   co_return {};
+}
+
+// C11: the snapshot will differ from its copies, so it can be no base of a backup. It ignores a
+// disk.
+Task<Status> MetadataRepair::mark_snapshot_unverified(std::string name) {
+  AdvisoryLockGuard lock;
+  LayerChain chain;
+  const auto layers = co_await lock_layers(lock, chain, name);
+  if (!layers) {
+    co_return forward_error(layers);
+  }
+  Result<CatalogEntry> entry = co_await catalog_.find_export(name);
+  if (!entry || !entry->is_snapshot()) {
+    co_return entry.map([](const CatalogEntry&) {});
+  }
+  entry->layer->volume_epoch = UINT64_MAX;  // No view has it.
+  co_return co_await catalog_.update_entry(*entry);
 }
 
 Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& names,
@@ -316,6 +352,14 @@ Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& name
                            "'{}' shares lost data with {} other disks or snapshots, such as '{}'; "
                            "name all of them, or delete those first",
                            *selected, readers.size() - 1, *other);
+    }
+  }
+  // The zeroing for one name changes the layers of the others too.
+  for (const LostData& lost : findings->report.lost_data) {
+    if (is_selected(lost.disk_name)) {
+      if (Status status = co_await mark_snapshot_unverified(lost.disk_name); !status) {
+        co_return status;
+      }
     }
   }
   for (const LostData& lost : findings->report.lost_data) {

@@ -28,8 +28,8 @@ class MetadataRepair {
 
  private:
   Task<Status> rewrite_cached_block(BlockIndex block, RepairReport& report);
-  Task<Status> rebuild_metadata(const RepairOptions& options, AdvisoryLockGuard& lock,
-                                Cancellation cancellation, RepairReport& report);
+  Task<Status> rebuild_metadata(const RepairOptions& options, Cancellation cancellation,
+                                RepairReport& report);
   // Rewrites a mirrored block that is intact. Otherwise adds a map block to `map_blocks`, leaves
   // others to CatalogRepair, and resets the rest.
   Task<Status> prepare_block(BlockIndex block, std::vector<BlockIndex>& map_blocks,
@@ -41,6 +41,7 @@ class MetadataRepair {
   Task<Result<std::vector<CatalogEntry>>> lock_layers(AdvisoryLockGuard& lock, LayerChain& chain,
                                                       std::string name);
   Task<Status> accept_disk(std::string name, Cancellation cancellation, RepairReport& report);
+  Task<Status> mark_snapshot_unverified(std::string name);
   Task<Status> zero_lost_data(const std::vector<std::string>& names, Cancellation cancellation,
                               RepairReport& report);
 
