@@ -465,7 +465,8 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K919](K919-repair-undoes-zeros.md): A repair turns a clone's saved zeros into the template's data
 - [K920](K920-repair-clears-settings.md): A header's repair silently clears write-through and the limits
 - [K921](K921-unverified-data-stays-unreadable.md): Unverified data of a deleted template cannot be accepted
-- [K1012](K1012-exclusive-size-and-lost-blocks.md): `EXCLUSIVE` is too small after a rollback
+- [K1012](K1012-exclusive-size-and-lost-blocks.md): `check` does not list a lost data block, and `EXCLUSIVE` is too small after a rollback
+- [K1141](K1141-settlement-deletes-the-only-current-copy.md): A settlement deletes the source beside an earlier disk of its name
 - [K1140](K1140-interrupted-repair-frees-a-template.md): A repair repeats entries, and can free a deleted template
 - [K1170](K1170-snapshot-of-a-restored-duplicate.md): A snapshot's export comes from a restored duplicate, or waits for other pairs
 - [K1171](K1171-repair-unchecks-a-pair.md): `check --repair` makes a healthy pair's names unchecked

@@ -71,6 +71,11 @@ struct CheckMetadataRequest {
   using Response = DiskCheckReport;
 };
 
+struct LocateDataBlocksRequest {
+  using Response = std::vector<LostData>;
+  std::vector<DataBlocks> blocks;
+};
+
 struct RepairMetadataRequest {
   using Response = RepairReport;
   RepairOptions options;
@@ -149,12 +154,14 @@ using HostAdminRequest =
                  HostStatisticsRequest, ReleaseDiskRequest, RepairMetadataRequest,
                  FindDiskPairRequest, CreateSnapshotsRequest, DeleteSnapshotsRequest,
                  RollBackRequest, CloneRequest, ListSnapshotsRequest, ImportDifferenceRequest,
-                 SetDiskLimitsRequest, MoveDiskRequest, MoveProgressRequest, ListDiskUsageRequest>;
+                 SetDiskLimitsRequest, MoveDiskRequest, MoveProgressRequest, ListDiskUsageRequest,
+                 LocateDataBlocksRequest>;
 using HostAdminResponse =
     std::variant<std::monostate, std::vector<DiskInfo>, DiskCheckReport, HostReadiness,
                  std::vector<Event>, ExtentSearchResult, DiskDescription, HostStatistics,
                  ReleaseDiskRequest::Response, RepairReport, RpcProbe, PairIndex, SnapshotCreation,
-                 std::vector<SnapshotInfo>, MoveProgress, std::vector<DiskUsage>>;
+                 std::vector<SnapshotInfo>, MoveProgress, std::vector<DiskUsage>,
+                 std::vector<LostData>>;
 
 struct HostAdminCall {
   Duration

@@ -416,6 +416,9 @@ void HostAdminService::start_disk_request(const nbd::PairReference& pair, HostAd
                 list_cancellation);
           },
           [&](CheckMetadataRequest&) { disks.check_metadata(finish_scan, scan_cancellation); },
+          [&](LocateDataBlocksRequest& locate) {
+            disks.locate_data_blocks(std::move(locate.blocks), finish_scan, scan_cancellation);
+          },
           [&](RepairMetadataRequest& repair) {
             disks.repair_metadata(std::move(repair.options), finish_scan, scan_cancellation);
           },

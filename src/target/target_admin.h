@@ -116,11 +116,16 @@ struct AbandonResyncBlocksRequest {
   using Response = AbandonResyncBlocksResponse;
 };
 
+// The data blocks that a read or a scrub of this process has found unreadable, and that still are.
+struct ListUnreadableDataRequest {
+  using Response = AbandonResyncBlocksResponse;
+};
+
 using TargetAdminRequest =
     std::variant<CompareReplicasRequest, ScrubRequest, TargetEventsRequest, TargetStatisticsRequest,
                  LockReportRequest, CheckJournalRequest, SalvageStoreRequest,
                  FindDamagedBlocksRequest, DeclareBlocksLostRequest, AbandonResyncBlocksRequest,
-                 EndAbandonmentRequest, AbandonCorruptBlocksRequest>;
+                 EndAbandonmentRequest, AbandonCorruptBlocksRequest, ListUnreadableDataRequest>;
 using TargetAdminResponse =
     std::variant<CompareReplicasResponse, ScrubResponse, TargetEventsResponse,
                  TargetStatisticsResponse, LockReportResponse, CheckJournalResponse,

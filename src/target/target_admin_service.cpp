@@ -69,6 +69,12 @@ Answer answer_request(ReplicaSet& replicas, EndAbandonmentRequest /*request*/) {
   co_return (co_await replicas.end_abandonment()).map([] { return EndAbandonmentResponse{}; });
 }
 
+Answer answer_request(ReplicaSet& replicas, ListUnreadableDataRequest /*request*/) {
+  co_return (co_await replicas.list_unreadable_data()).map([](auto shards) {
+    return ListUnreadableDataRequest::Response{std::move(shards)};
+  });
+}
+
 Answer answer_request(ReplicaSet& replicas, AbandonResyncBlocksRequest /*request*/) {
   co_return (co_await replicas.abandon_resync_blocks()).map([](auto shards) {
     return AbandonResyncBlocksResponse{std::move(shards)};

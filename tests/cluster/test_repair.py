@@ -396,3 +396,14 @@ def test_lost_client_blocks_protect_the_disks_of_a_stopped_host(cluster, is_fenc
             assert_refused_after_reconnect(client, host)
             verify_other_disks(cluster)
     delete_all_disks(cluster)
+
+
+def test_data_block_without_a_copy_is_listed_until_it_is_overwritten(cluster):
+    run_qemu_io(cluster.hosts[1], "other", "write -P 119 8k 4k", "flush", "write -P 2 2M 2M")
+    cluster.hosts[1].restart_process()
+    corrupt_blocks(cluster.targets, lambda block: block == bytes([119]) * 4 * KIB)
+    cluster.run_failing_cli("scrub")
+    assert repair_metadata(cluster) == [("other", 8 * KIB, 4 * KIB)]
+    assert "overwrite" in run_check(cluster, "--repair", "--zero-lost", "other")["problems"][0]
+    run_qemu_io(cluster.hosts[1], "other", "write -P 3 8k 4k")
+    assert repair_metadata(cluster) == []

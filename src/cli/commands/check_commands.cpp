@@ -7,6 +7,7 @@
 #include "cli/commands/disk_commands.h"
 #include "cli/commands/metadata_repair_command.h"
 #include "cli/commands/name_check.h"
+#include "cli/host_requests.h"
 #include "cli/pair_set.h"
 #include "host/disk/repair/block_kind.h"
 #include "monitor/monitor_admin.h"
@@ -142,6 +143,45 @@ Task<> abandon_resync_blocks(AdminContext context, Duration timeout, RepairRepor
   }
 }
 
+// The comparison of the replicas reports a target that does not answer.
+Task<Result<std::vector<LostData>>> find_unreadable_data(AdminContext context, Duration timeout) {
+  const auto responses = co_await call_each_target(context, ListUnreadableDataRequest{}, timeout);
+  LocateDataBlocksRequest request;
+  for (const auto& response : responses) {
+    for (uint32_t shard = 0; response && shard < response->shards.size(); ++shard) {
+      for (const BlockSet& blocks : response->shards[shard]) {
+        if (blocks.extent < first_stamp_extent) {
+          request.blocks.push_back({{ShardId{shard}, blocks.extent}, blocks.mask});
+        }
+      }
+    }
+  }
+  if (request.blocks.empty()) {
+    co_return std::vector<LostData>();
+  }
+  co_return co_await query_host(context, request, timeout);
+}
+
+// No repair zeroes a data block, because a host's cache or a target may still have a copy.
+Task<> list_unreadable_data(AdminContext context, CheckOptions options, Duration timeout,
+                            Json& lost_ranges, std::vector<std::string>& problems) {
+  const Result<std::vector<LostData>> data = co_await find_unreadable_data(context, timeout);
+  if (!data) {
+    problems.push_back("the unreadable data blocks were not located: " + data.error().message);
+    co_return;
+  }
+  const Json ranges = format_lost_data(*data);
+  lost_ranges.insert(lost_ranges.end(), ranges.begin(), ranges.end());
+  for (const LostData& lost : *data) {
+    if (std::ranges::count(options.zeroed_disks, lost.disk_name) != 0) {
+      problems.push_back(
+          fmt::format("--zero-lost does not zero the unreadable data blocks of '{}'; overwrite the "
+                      "listed ranges",
+                      lost.disk_name));
+    }
+  }
+}
+
 Status report_problems(const char* command, const std::vector<std::string>& problems) {
   if (problems.empty()) {
     return {};
@@ -247,6 +287,7 @@ Task<Result<Json>> check_pair(AdminContext context, CheckOptions options, Durati
   } else {
     problems.push_back("the metadata was not checked: " + report.error().message);
   }
+  co_await list_unreadable_data(context, options, timeout, output["lost_ranges"], problems);
   output["journals"] = co_await check_journals(context, status->view,
                                                std::min(timeout, journal_check_timeout), problems);
   const Comparisons comparisons =

@@ -226,6 +226,15 @@ class DiskManagerImpl final : public DiskManager {
     start_request(run_check(std::move(cancellation)), std::move(done));
   }
 
+  void locate_data_blocks(std::vector<DataBlocks> blocks,
+                          Callback<Result<std::vector<LostData>>> done,
+                          Cancellation cancellation) override {
+    start_request(
+        find_block_ranges(inspection_.store, inspection_.catalog, inspection_.reservations,
+                          std::move(blocks), std::move(cancellation)),
+        std::move(done));
+  }
+
   void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done,
                        Cancellation cancellation) override {
     if (options.is_cache_only && !open_status_) {

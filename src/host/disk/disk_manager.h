@@ -229,6 +229,11 @@ struct LostData {
   std::vector<DiskRange> ranges;  // Ascending, and not adjacent.
 };
 
+struct DataBlocks {
+  ExtentAddress extent;
+  BlockMask mask;
+};
+
 struct DiskCheckReport {
   uint64_t disk_count = 0;
   uint64_t mapped_extent_count = 0;
@@ -361,6 +366,10 @@ class DiskManager {
   // Verifies the catalog, maps, bitmap and reservations against one another.
   virtual void check_metadata(Callback<Result<DiskCheckReport>> done,
                               Cancellation cancellation = {}) = 0;
+  // Returns the ranges of `blocks` in each disk and snapshot whose chain maps them.
+  virtual void locate_data_blocks(std::vector<DataBlocks> blocks,
+                                  Callback<Result<std::vector<LostData>>> done,
+                                  Cancellation cancellation = {}) = 0;
   // Rebuilds damaged blocks, records what is lost, and frees leaked extents. Safe to interrupt.
   virtual void repair_metadata(RepairOptions options, Callback<Result<RepairReport>> done,
                                Cancellation cancellation = {}) = 0;

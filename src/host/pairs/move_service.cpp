@@ -201,11 +201,11 @@ Task<Status> MoveService::lock_entry(SideHandle& side, uint64_t disk_id, std::st
 }
 
 // The copy may be unfinished, so no client may find it by its name. It may also be the only one.
-Task<Status> MoveService::keep_unverified_copy(SideHandle& destination) {
-  const CatalogEntry copy = destination.get_side()->get_entry();
-  const PairIndex pair = copy.move->destination;
+Task<Status> MoveService::keep_unverified_copy(SideHandle& side) {
+  const CatalogEntry copy = side.get_side()->get_entry();
+  const PairIndex pair = side.get_pair()->get_index();
   const std::string new_name = make_labelled_name(copy.name, "unverified", pair, copy.id);
-  const Status status = co_await destination.run_task(&MoveSide::activate_renamed_entry, new_name);
+  const Status status = co_await side.run_task(&MoveSide::activate_renamed_entry, new_name);
   if (status) {
     pairs_.get_context().events.record_event(
         "unverified_copy_kept", copy.name,
@@ -277,6 +277,10 @@ Task<Status> MoveService::run_settlement(Sides& sides, std::string name, PairInd
       status = co_await destination.run_task(&MoveSide::delete_entry);
     }
     co_return status;
+  }
+  // The destination's disk may be the moved one, or an earlier one that `force` has restored.
+  if (is_committed && is_destination_rolled_back) {
+    co_return co_await keep_unverified_copy(source);
   }
   const bool is_aborted = !is_source_rolled_back &&
                           (!is_destination_rolled_back || original->id == record.source_disk_id);

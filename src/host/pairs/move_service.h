@@ -40,7 +40,7 @@ class MoveService {
   // Does nothing unless the entry of `name` in `pair` is unsettled.
   Task<Status> settle_move(std::string name, PairIndex pair, Cancellation cancellation);
   Task<Status> run_settlement(Sides& sides, std::string name, PairIndex pair);
-  Task<Status> keep_unverified_copy(SideHandle& destination);
+  Task<Status> keep_unverified_copy(SideHandle& side);
   Task<Status> lock_entry(SideHandle& side, uint64_t disk_id, std::string name, uint64_t move_id);
 
   PairTable& pairs_;

@@ -38,6 +38,14 @@ class Replica {
   void scrub_now(Callback<ScrubReport> done) {
     tasks_.spawn(scrubber_.scrub_now(), std::move(done));
   }
+  // Passes none for the metadata shard, and unless this replica is in sync.
+  void list_unreadable_data(Callback<std::vector<BlockSet>> done) {
+    if (core_.shard == metadata_shard || !core_.is_self_in_sync()) {
+      done({});
+    } else {
+      tasks_.spawn(repairer_.list_unreadable_blocks(), std::move(done));
+    }
+  }
   std::vector<BlockSet> abandon_resync_blocks() {
     return primary_ ? primary_->abandon_resync_blocks() : std::vector<BlockSet>{};
   }

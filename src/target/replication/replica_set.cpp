@@ -250,6 +250,11 @@ Task<Result<std::vector<std::vector<BlockSet>>>> ReplicaSet::abandon_resync_bloc
       [](Replica& replica, auto done) { done(replica.abandon_resync_blocks()); });
 }
 
+Task<Result<std::vector<std::vector<BlockSet>>>> ReplicaSet::list_unreadable_data() {
+  return call_replicas<std::vector<BlockSet>>(
+      [](Replica& replica, auto done) { replica.list_unreadable_data(std::move(done)); });
+}
+
 std::optional<StoreStatistics> ReplicaSet::get_store_statistics() const {
   return store_ ? std::optional(store_->get_statistics()) : std::nullopt;
 }

@@ -40,6 +40,7 @@ class ReplicaSet {
   Task<Result<std::vector<BlockSet>>> list_metadata_blocks();
   // See ResyncSource::abandon_unreadable_blocks(). Indexed by ShardId.
   Task<Result<std::vector<std::vector<BlockSet>>>> abandon_resync_blocks();
+  Task<Result<std::vector<std::vector<BlockSet>>>> list_unreadable_data();  // Indexed by ShardId.
   // See ShardService::abandon_unavailable_blocks().
   Task<Result<bool>> abandon_metadata_blocks(std::vector<BlockIndex> blocks);
   Task<Result<bool>> abandon_corrupt_blocks();

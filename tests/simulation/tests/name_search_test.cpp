@@ -60,6 +60,20 @@ class NameSearch : public PairScenario {
     }
   }
 
+  // Starts the target first.
+  void force_target(size_t pair, size_t index) {
+    cluster.start_node(get_target(pair, index));
+    simulator.run_for(1s);
+    SimulatedCluster& forced_pair = cluster.get_pair(pair);
+    forced_pair.get_observer().allow_rollback(never);
+    for (HostHistory& host : cluster.get_history().hosts) {
+      host.disruptions.push_back({cluster.get_time(), never - 1h});
+    }
+    ASSERT_TRUE(simulator.run_task(
+        force_primary(forced_pair.get_controller_loop(), forced_pair.get_config(),
+                      get_target(pair, index).get_name(), nullptr, {}, {})));
+  }
+
   TaskScope tasks;
 };
 
@@ -144,20 +158,33 @@ TEST_F(NameSearch, ARestoredCopyIsRenamedAlthoughTheMoveOfItsDiskIsUnsettled) {
   simulator.run_for(100ms);
   cluster.get_node(Role::host, 0).machine.cut_power();
 
-  cluster.start_node(get_target(2, 1));
-  simulator.run_for(1s);
-  SimulatedCluster& forced_pair = cluster.get_pair(2);
-  forced_pair.get_observer().allow_rollback(never);
-  for (HostHistory& host : cluster.get_history().hosts) {
-    host.disruptions.push_back({cluster.get_time(), never - 1h});
-  }
-  ASSERT_TRUE(
-      simulator.run_task(force_primary(forced_pair.get_controller_loop(), forced_pair.get_config(),
-                                       get_target(2, 1).get_name(), nullptr, {}, {})));
+  force_target(2, 1);
   simulator.run_for(120s);  // The check waits passively for the fence of host 0.
   EXPECT_EQ(simulator.run_task(send_request(1, FindDiskPairRequest{"vm"})), PairIndex{1});
   const auto disks = simulator.run_task(send_request(1, ListDisksRequest{}, PairIndex{2}));
   EXPECT_TRUE(disks.value().at(0).name.starts_with("vm.restored-2-")) << disks->at(0).name;
+}
+
+TEST_F(NameSearch, TheSourceIsKeptIfTheDestinationReturnsWithAnEarlierDiskOfItsName) {
+  const auto old_store = get_target(0, 0).machine.get_disk().take_snapshot();
+  move_disk(1);
+  Condition has_other_pair_scanned;  // The list delays the deletion of the source.
+  start_request(0, ListDisksRequest{}, PairIndex{1},
+                [&]() -> Task<> { co_await has_other_pair_scanned.wait(); });
+  simulator.run_for(100ms);
+  start_request(0, MoveDiskRequest{"vm", PairIndex{0}});
+  simulator.run_for(3s);
+  for (ClusterNode* node :
+       {&get_target(0, 0), &get_target(0, 1), &cluster.get_node(Role::host, 0)}) {
+    node->machine.cut_power();
+  }
+  get_target(0, 0).machine.get_disk().restore_snapshot(old_store);
+  force_target(0, 0);
+  simulator.run_for(120s);
+  const auto disks = simulator.run_task(send_request(1, ListDisksRequest{}, PairIndex{1}));
+  ASSERT_EQ(disks.value().size(), 1);
+  EXPECT_TRUE(disks->front().name.starts_with("vm.unverified-1-")) << disks->front().name;
+  tasks.cancel_all();
 }
 
 }  // namespace

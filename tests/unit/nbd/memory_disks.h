@@ -120,6 +120,10 @@ class MemoryDiskManager final : public DiskManager {
   void repair_metadata(RepairOptions, Callback<Result<RepairReport>>, Cancellation) override {
     abort();
   }
+  void locate_data_blocks(std::vector<DataBlocks>, Callback<Result<std::vector<LostData>>>,
+                          Cancellation) override {
+    abort();
+  }
   void check_metadata(Callback<Result<DiskCheckReport>>, Cancellation) override { abort(); }
   void locate_extents(std::vector<ExtentAddress>, Callback<Result<ExtentSearchResult>>) override {
     abort();

@@ -77,6 +77,14 @@ class MetadataScan {
         cancellation_(std::move(cancellation)),
         geometry_(store.get_geometry()) {}
 
+  // The scan then lists the ranges of `blocks` as lost data, in place of those with a lost entry.
+  void select_blocks(const std::vector<DataBlocks>& blocks) {
+    selected_blocks_.emplace();
+    for (const auto& [extent, mask] : blocks) {
+      (*selected_blocks_)[geometry_.get_volume_extent(extent) + 1] |= mask;
+    }
+  }
+
   Task<Status> read_metadata() {
     Status status = co_await for_each_index(
         geometry_.get_group_count(), scan_concurrency,
@@ -304,7 +312,12 @@ class MetadataScan {
     for (uint32_t index = 0; index < entries_per_map_block; ++index) {
       const MapEntry entry = get_map_entry(pin->get_bytes(), index);
       add_mapping(block, entry);
-      if (is_entry_lost(entry)) {
+      if (selected_blocks_) {
+        if (const auto found = selected_blocks_->find(get_mapping(entry));
+            found != selected_blocks_->end()) {
+          add_block_ranges(position.slot, position.first_extent + index, found->second);
+        }
+      } else if (is_entry_lost(entry)) {
         Status status =
             co_await add_lost_ranges(*pin, position.slot, position.first_extent + index);
         if (!status) {
@@ -333,14 +346,18 @@ class MetadataScan {
       co_return {};
     }
     const Result<BlockMask> lost = co_await read_lost_blocks(store_, pin, slot, disk_extent);
-    co_return lost.map([&](const BlockMask& blocks) {
-      std::vector<DiskRange>& ranges = lost_ranges_[slot];
-      blocks.for_each_block([&](uint32_t block) {
-        const uint64_t offset = disk_extent * extent_size + uint64_t{block} * block_size;
-        if (offset < size) {
-          append_range(ranges, {offset, std::min<uint64_t>(block_size, size - offset)});
-        }
-      });
+    co_return lost.map(
+        [&](const BlockMask& blocks) { add_block_ranges(slot, disk_extent, blocks); });
+  }
+
+  void add_block_ranges(uint32_t slot, uint64_t disk_extent, const BlockMask& blocks) {
+    const uint64_t size = entries_[slot].get_layer_size();
+    std::vector<DiskRange>& ranges = lost_ranges_[slot];
+    blocks.for_each_block([&](uint32_t block) {
+      const uint64_t offset = disk_extent * extent_size + uint64_t{block} * block_size;
+      if (offset < size) {
+        append_range(ranges, {offset, std::min<uint64_t>(block_size, size - offset)});
+      }
     });
   }
 
@@ -356,6 +373,7 @@ class MetadataScan {
   std::map<uint32_t, uint64_t> slot_sizes_;
   std::map<uint32_t, CatalogEntry> entries_;                // By slot.
   std::map<uint32_t, std::vector<DiskRange>> lost_ranges_;  // By slot.
+  std::optional<std::map<MapEntry, BlockMask>> selected_blocks_;
   LayerGraph graph_;
   std::vector<BlockIndex> damaged_blocks_;
   DiskCheckReport report_;
@@ -369,6 +387,16 @@ Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog&
   MetadataScan scan(store, catalog, reservations, std::move(cancellation));
   const Status status = co_await scan.read_metadata();
   co_return status.map([&scan] { return scan.take_findings(); });
+}
+
+Task<Result<std::vector<LostData>>> find_block_ranges(MetadataStore& store, Catalog& catalog,
+                                                      Reservations& reservations,
+                                                      std::vector<DataBlocks> blocks,
+                                                      Cancellation cancellation) {
+  MetadataScan scan(store, catalog, reservations, std::move(cancellation));
+  scan.select_blocks(blocks);
+  const Status status = co_await scan.read_metadata();
+  co_return status.map([&scan] { return scan.take_findings().report.lost_data; });
 }
 
 Task<Result<DiskCheckReport>> check_disk_metadata(MetadataStore& store, Catalog& catalog,

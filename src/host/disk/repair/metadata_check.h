@@ -30,6 +30,12 @@ Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog&
                                                   Reservations& reservations,
                                                   Cancellation cancellation = {});
 
+// As DiskManager::locate_data_blocks().
+Task<Result<std::vector<LostData>>> find_block_ranges(MetadataStore& store, Catalog& catalog,
+                                                      Reservations& reservations,
+                                                      std::vector<DataBlocks> blocks,
+                                                      Cancellation cancellation);
+
 // Reports only proven problems. Fails with ErrorCode::busy if concurrent frees keep it from either
 // proving or refuting an inconsistency.
 Task<Result<DiskCheckReport>> check_disk_metadata(MetadataStore& store, Catalog& catalog,

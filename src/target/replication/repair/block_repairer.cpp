@@ -106,8 +106,26 @@ Task<> BlockRepairer::repair_and_read(BlockSet blocks, Callback<const RepairedRe
   done(result);
 }
 
+Task<std::vector<BlockSet>> BlockRepairer::list_unreadable_blocks() {
+  std::vector<BlockSet> unreadable_blocks;
+  const std::map<ExtentIndex, BlockMask> suspects = failed_blocks_;
+  for (const auto& suspect : suspects) {
+    const BlockSet blocks{suspect.first, suspect.second};
+    const BlockMask missing = co_await await_callback<BlockMask>([&](auto done) {
+      read_blocks(blocks, [done](const RepairedRead& result) { done(result.missing); });
+    });
+    if (!missing.is_empty()) {
+      unreadable_blocks.push_back({blocks.extent, missing});
+    } else if ((failed_blocks_[blocks.extent] -= blocks.mask).is_empty()) {
+      failed_blocks_.erase(blocks.extent);
+    }
+  }
+  co_return unreadable_blocks;
+}
+
 void BlockRepairer::report_failure(ExtentIndex extent, const RepairedRead& result) {
   increment_counter<"replication.repair_failed">();
+  failed_blocks_[extent] |= result.missing;
   core_.statistics.unrepaired_block_count += result.missing.count_blocks();
   const bool is_unavailable = !result.get_unavailable_blocks().is_empty();
   if (is_unavailable) {

@@ -50,6 +50,9 @@ class BlockRepairer {
                      });
   }
 
+  // Reads again the blocks whose repair has failed, and returns those that still cannot be read.
+  Task<std::vector<BlockSet>> list_unreadable_blocks();
+
  private:
   // The blocks of one read that have been obtained so far.
   struct Recovered {
@@ -70,6 +73,7 @@ class BlockRepairer {
                    Recovered& recovered);
 
   ReplicaCore& core_;
+  std::map<ExtentIndex, BlockMask> failed_blocks_;
   size_t active_repair_count_ = 0;
   TimePoint next_unavailable_event_time_;
   Condition repair_finished_;
