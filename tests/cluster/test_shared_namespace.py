@@ -4,6 +4,7 @@ import concurrent.futures
 import json
 import shutil
 
+import nbd
 import pytest
 
 import store_damage
@@ -34,6 +35,16 @@ def list_disks(cluster, *options):
 
 def list_names(cluster, *options):
     return [disk["name"] for disk in list_disks(cluster, *options)]
+
+
+def list_export_names(host):
+    handle = nbd.NBD()
+    handle.set_opt_mode(True)
+    handle.connect_unix(str(host.socket_path))
+    names = []
+    handle.opt_list(lambda name, _description: names.append(name))
+    handle.opt_abort()
+    return names
 
 
 def test_disk_and_snapshot_in_different_pairs_cannot_share_a_name(cluster):
@@ -96,6 +107,8 @@ def test_each_list_has_each_moving_disk_once(cluster):
         removal = executor.submit(cluster.run_cli, "pair", "remove", 1, "--to", 0)
         while not removal.done():
             assert list_names(cluster) == list_names(cluster, "--usage") == ["vm", *names]
+            exports = list_export_names(cluster.hosts[1])
+            assert len(set(exports)) == len(exports)
         removal.result()
 
 

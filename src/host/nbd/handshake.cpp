@@ -423,8 +423,8 @@ uint16_t Handshake::get_export_flags(const DiskInfo& disk) const {
 Task<> Handshake::list_exports() {
   const Result<std::vector<DiskList>> lists = co_await router_.list_disks();
   if (lists) {
-    for (const DiskList& disks : *lists) {
-      co_await send_export_names(disks);
+    for (size_t index = 0; index < lists->size(); ++index) {
+      co_await send_export_names((*lists)[index], std::span(*lists).first(index));
     }
     send_reply(reply_ack);
   } else if (lists.error().code == ErrorCode::stale) {
@@ -436,9 +436,13 @@ Task<> Handshake::list_exports() {
   control_.schedule_progress();
 }
 
-Task<> Handshake::send_export_names(DiskList disks) {
+Task<> Handshake::send_export_names(DiskList disks, std::span<const DiskList> sent_lists) {
   for (const DiskInfo& disk : *disks) {
-    if (disk.is_incoming) {
+    // A moving disk is in the lists of two pairs, and either can be the only one.
+    const auto has_name = [&disk](const DiskList& list) {
+      return std::ranges::binary_search(*list, disk.name, {}, &DiskInfo::name);
+    };
+    if (std::ranges::any_of(sent_lists, has_name)) {
       continue;
     }
     while (!socket_.can_charge(sizeof(OptionReplyHeader) + sizeof(Big32) + disk.name.size()) ||

@@ -80,7 +80,7 @@ class Handshake {
   Task<> run_attachment_request();
   uint16_t get_export_flags(const DiskInfo& disk) const;
   Task<> list_exports();
-  Task<> send_export_names(DiskList disks);
+  Task<> send_export_names(DiskList disks, std::span<const DiskList> sent_lists);
   Task<> describe_export(DiskManager& disks);
   Task<> open_export_by_name(DiskManager& disks);
   Task<Status> open_disk(DiskManager& disks);

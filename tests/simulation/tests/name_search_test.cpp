@@ -62,6 +62,7 @@ class NameSearch : public PairScenario {
 
   // Starts the target first.
   void force_target(size_t pair, size_t index) {
+    simulator.run_for(5s);  // The monitors refuse it until they miss its previous process.
     cluster.start_node(get_target(pair, index));
     simulator.run_for(1s);
     SimulatedCluster& forced_pair = cluster.get_pair(pair);
