@@ -24,6 +24,8 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [name-claims](name-claims.md): One name for one disk in all pairs: claims, searches and lists beside moves
 - [repair-of-lost-entries](repair-of-lost-entries.md): What the repair derives when both copies of a catalog entry are lost
 - [adding-monitors](adding-monitors.md): Three monitors to five and back, and monitors at other addresses
+- [spare-readiness](spare-readiness.md): What a spare proves before it replaces a target
+- [lost-moves](lost-moves.md): Which nodes must report after a cold start with a blank target
 - [spares](spares.md): Who assigns a spare, and how the replaced target stays out
 - [slow-targets](slow-targets.md): Excluding a target whose disk, link or reads are far worse than its peer's
 - [saturation](saturation.md): Why saturated machines got running hosts fenced and targets excluded

@@ -23,6 +23,6 @@ processes, requests and payloads from a history that must be refused as from one
 
 The other design is to refuse both histories of each row. That has closed K31 and K419 ([ownership](ownership.md)). For K30 it ends every client whose program the host
 does not know; for K311 every plain writer on a host that has lost a lock. Each would stop programs that follow the manual, to protect against a mistake that a token already excludes.
-The expected failures of `tests/known_bugs` stay, as for K23 and K33, so that a change of these limits is noticed.
+The expected failures of `tests/known_bugs` stay, as for K23, so that a change of these limits is noticed.
 
 The former wording, "as long as each commit stays on one disk", promised too much: that disk must also take part in the restart.

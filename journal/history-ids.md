@@ -36,7 +36,7 @@ Each monitor is formatted alone and must write the same first view, so `format` 
 The id is in the logs and not in the superblock: a store is formatted before any monitor runs, and a store without records belongs to no volume.
 Monitors that were formatted by mistake have no id yet, and `force` takes it from the logs.
 
-An upgraded volume accepts logs without an id for ever, since its peer's disk may return from before the upgrade. It therefore cannot recognize another volume's store that was last used by 0.2.0.
+An upgraded volume accepts logs without an id for ever, since its peer's disk may return from before the upgrade. [K923](bugs/K923-foreign-store-without-a-volume-id.md) limits that to the registered store.
 
 ## The logged view
 
@@ -67,7 +67,7 @@ Because the servers run before the hosts are heard, a repeated `config apply` co
 therefore refused until then.
 
 Two concessions keep a power cut free of an operator. A host with a blank or damaged disk counts as a report, because hosts may be diskless. And the reports of all hosts that the view lists
-suffice, because the file may list more than twice as many. In both cases a move can be missed only if no host that takes part has its record.
+suffice, because the file may list more than twice as many. In both cases a move can be missed only if no host that takes part has its record. [With a blank target](lost-moves.md), the check is stricter.
 
 ## A killed `force`
 

@@ -8,4 +8,4 @@ Recorded by a review, by a model. Fixed for the last batch; otherwise no fix is 
 
 **What remains, and why.** Such a copy is of no instant. In an earlier batch, the same bytes result from a saved block that was damaged later, for which an older version would be a wrong answer.
 The older version need not even be in the copy, because compaction can have reused its segment before the copy read it. An error is the only answer that is right in both cases.
-`test_forced_copy_of_a_running_target_serves_a_torn_block` in `tests/known_bugs` shows it.
+That refusal is no bug: `test_forced_copy_of_a_running_target_fails_only_the_torn_block` expects it, and that the next block is readable.

@@ -1,15 +1,16 @@
-# K560: A store that is zeroed under its running target is not replaced
+# K560: A store that is zeroed or truncated under its running target was not replaced
 
-Confirmed on real processes by a developer, a model. It is open, and loses no data.
+Confirmed on real processes by a developer, a model. A model tester found the same for a truncation.
 
-**How it showed.** A store was filled with zeros while its target ran, idle or under writes. The target exited as documented, but its next start exited too, with `it holds unknown data`.
-After the store was zeroed again, as that error says, the pair became redundant.
+**Symptom.** The target exited as documented, but each later start exited too, with `it holds unknown data`, so the data kept one copy.
 
-**Cause.** The target notices the loss within about a second, and writes its log until then. The store is thus not blank, and has no superblock. If a checkpoint root is among those writes, the target waits with `lost both superblocks` instead.
+**Cause.** The target notices the loss within about a second, and writes its log until then. The store is thus not blank, and has no superblock. A tenant's block can have any bytes, so its content cannot show whose it is.
 
-**Why it stays.** No fix was built. The program that overwrote the superblocks may have stored data of its own, and a tenant's block in the log can have any bytes, so the target cannot tell that the remaining data is its own.
-A format would destroy the other program's data. A read of the superblocks before each write of the log would only shorten the interval.
+**Fix.** The target that has the store open knows. It leaves an empty file in its data directory, whose name has the identity of that file or device. While that mark exists, a store with zeros for superblocks, and without a signature, counts as this target's damaged store.
+It is formatted once the peer serves every shard and has verified its blocks. The mark is removed when a store there has opened.
 
-**Test.** `StoreReplacement.NeedsNoOperatorAfterAStoreInUseIsZeroed` is the expected failure.
+Rejected: a new superblock at the exit. The zeros can be a misread, and that write would destroy an intact store before the peer's verification. The device's identity alone, without the mark, would format data that was put there while the target was stopped.
 
-The device identity of 0.3.0 does not close it: another program's data on the registered device must not be formatted either.
+**Limit.** A target that is killed before it notices leaves no mark, and its store is refused as before.
+
+**Tests.** `StoreReplacement.NeedsNoOperatorAfterAStoreInUseIsZeroed` and `test_store_that_is_truncated_under_a_writer_is_replaced`.

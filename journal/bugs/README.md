@@ -471,3 +471,14 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1170](K1170-snapshot-of-a-restored-duplicate.md): A snapshot's export comes from a restored duplicate, or waits for other pairs
 - [K1171](K1171-repair-unchecks-a-pair.md): `check --repair` makes a healthy pair's names unchecked
 - [K1172](K1172-zeroed-snapshot-stays-a-base.md): After `--zero-lost`, incremental backups differ from their snapshot
+- [K906](K906-damage-after-the-verification.md): A spare replaced the only intact copy of a block that was known to be corrupt
+- [K907](K907-reset-beside-a-replaced-target.md): `pair reset` gave up a pair whose replaced target had every saved write
+- [K923](K923-foreign-store-without-a-volume-id.md): An upgraded cluster took another volume's store of 0.2.0 as in sync
+- [K924](K924-lost-move-with-a-blank-witness.md): With old monitor drives, a replaced or moved target served old data
+- [K925](K925-incomplete-copy.md): A waiting target opened a store that was still being copied
+- [K1000](K1000-one-failure-uses-every-spare.md): One failure used up every spare
+- [K1001](K1001-unsuitable-spare.md): A used or too small spare locked the intact target out
+- [K1002](K1002-ready-spare-is-not-used.md): A pair kept one copy although a spare was `ready`
+- [K1003](K1003-replaced-target-opens-its-store.md): A replaced target opened and changed its store
+- [K1130](K1130-partial-joiner-counts-as-a-copy.md): With `min_copies = 2`, a store that lacked a shard counted as a second copy
+- [K926](K926-recent-copies-of-both-stores.md): Recent copies of both stores revert saved writes without an error

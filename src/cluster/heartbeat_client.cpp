@@ -315,6 +315,7 @@ void HeartbeatClient::close_link(MonitorId monitor, const Error& error) {
     log_warning("{}: {}", get_monitor_name(view_.get(), context_.cluster, monitor), error.message);
   }
   link.is_answering = false;
+  link.has_accepted = false;
   link.is_current = false;
   link.connection.reset();
   unconfirmed_monitors_ &= ~(1U << to_integer(monitor));
@@ -419,6 +420,7 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
   }
   link.heartbeat_interval = acknowledgement.heartbeat_interval;
   link.is_answering = true;
+  link.has_accepted = true;
   link.is_current = acknowledgement.accepted_version.has_value();
   if (acknowledgement.accepted_version >= (view_ ? view_->version : 0)) {
     link.outdated_tick_count = 0;
@@ -434,8 +436,11 @@ void HeartbeatClient::handle_acknowledgement(MonitorId monitor,
     link.connection->send(*view_);
   }
   const std::scoped_lock lock(mutex_);
-  is_accepted_ = true;
-  if (on_acceptance_) {
+  // A minority of the monitors can lack the view that refuses this process.
+  const size_t accepting_count = std::ranges::count_if(links_, &MonitorLink::has_accepted);
+  is_accepted_ |= accepting_count >=
+                  get_majority(std::max<size_t>(links_.size(), acknowledgement.monitor_count));
+  if (is_accepted_ && on_acceptance_) {
     std::exchange(on_acceptance_, nullptr)();
   }
   if (acknowledgement.pair_count != 0) {

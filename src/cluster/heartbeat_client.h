@@ -87,7 +87,8 @@ class HeartbeatClient {
     uint32_t retry_count = 0;
     Duration overload_timeout{};
     bool is_answering = true;
-    bool is_current = false;  // As of the last acknowledgement (I16).
+    bool has_accepted = false;  // A heartbeat on the present connection.
+    bool is_current = false;    // As of the last acknowledgement (I16).
     // Since the monitor last answered as a current one that has this member's view.
     uint32_t outdated_tick_count = 0;
     Duration heartbeat_interval = Duration::max();  // Of the last acknowledgement.

@@ -67,7 +67,10 @@ class HeartbeatHostMember final : public HostMember {
 
  private:
   void handle_view(const ViewPointer& view) {
-    move_file_.record_view(*view);
+    const bool has_joined =
+        std::ranges::count(view->hosts, client_.get_incarnation(), &HostEntry::incarnation) != 0;
+    move_file_.record_view(
+        *view, has_joined || (!view->is_move_check_pending && !client_.is_view_unconfirmed()));
     observer_.on_any_view(view);
     if (identity_) {
       const HostEntry* entry = view->find_host(identity_->host);

@@ -113,7 +113,8 @@ class TargetMember {
   // The same for a target that has no store yet. Includes the views that do not name this machine,
   // since a cold start needs its reports first. Their floors cover every earlier process (I22).
   virtual void subscribe_without_store(EventLoop& loop, Callback<ViewPointer> on_view) = 0;
-  // Calls `done` on `loop` once any monitor has accepted a heartbeat of this process. Call it once.
+  // Calls `done` on `loop` once a majority of the monitors accepts the heartbeats of this process.
+  // Call it once.
   virtual void wait_for_acceptance(EventLoop& loop, Callback<> done) = 0;
   // Whether a cold start of the monitors needs reports without `omits_logged_hosts`.
   virtual bool is_view_unconfirmed() const = 0;

@@ -33,14 +33,16 @@ MoveFile::MoveFile(const NodeContext& context, Callback<> on_change)
   tasks_.spawn(load_and_save_moves());
 }
 
-void MoveFile::record_view(const View& view) {
+void MoveFile::record_view(const View& view, bool is_view_proven) {
   requested_move_ = {view.volume_id, view.last_move};
+  is_request_proven_ = is_view_proven;
   has_request_.notify_all();
 }
 
 bool MoveFile::is_save_due() const {
-  const bool is_same_volume = requested_move_.volume_id == durable_move_->volume_id;
-  return requested_move_.id > (is_same_volume ? durable_move_->id : ViewId{});
+  return requested_move_.volume_id == durable_move_->volume_id
+             ? requested_move_.id > durable_move_->id
+             : is_request_proven_ && requested_move_ != RecordedView{};
 }
 
 Task<> MoveFile::load_and_save_moves() {

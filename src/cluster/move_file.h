@@ -17,8 +17,11 @@ class MoveFile {
 
   // Empty until the file has been read.
   const std::optional<RecordedView>& get_durable_move() const { return durable_move_; }
-  // Saves the last move of `view`, unless the file has a later one of the same volume.
-  void record_view(const View& view);
+  // Saves the volume id and the last move of `view`, unless the file has a later one of the same
+  // volume.
+  // A view that may be old gives the file no other volume id, or a blank disk would become its
+  // witness.
+  void record_view(const View& view, bool is_view_proven);
 
  private:
   Task<> load_and_save_moves();
@@ -32,6 +35,7 @@ class MoveFile {
   Callback<> on_change_;
   std::optional<RecordedView> durable_move_;
   RecordedView requested_move_;
+  bool is_request_proven_ = false;
   Condition has_request_;
   TaskScope tasks_;
 };

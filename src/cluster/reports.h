@@ -129,7 +129,7 @@ struct ShardReport {
   LatencyRange write_latency;  // Of the log, while both targets write the same records.
   // From a primary.
   bool is_preparing_resync = false;  // It verifies its own copy before the peer's is overwritten.
-  bool is_copy_verified = false;     // Since ReplacementState::planned of the peer.
+  bool is_copy_verified = false;     // Since ReplacementState::due of the peer.
 };
 
 // `status` and `wait` count a disk as failed once its pending I/O has made no progress for this
@@ -145,6 +145,8 @@ enum class StoreState : uint8_t {
 
 struct StoreReport {
   bool is_unusable() const { return !problem.empty() && state != StoreState::lost; }
+  // It is being formatted or recovered, and that makes progress.
+  bool is_opening() const { return state < StoreState::open && problem.empty(); }
   StoreCondition get_condition() const {
     if (state != StoreState::lost) {
       return is_readable ? StoreCondition::present : StoreCondition::unreadable;

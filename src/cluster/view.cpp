@@ -10,7 +10,13 @@ namespace fencevol {
 bool View::has_min_copies(ShardId shard) const {
   const auto has_store = [this](TargetId target) { return !get_target(target).is_store_lost(); };
   return std::ranges::count_if(get_shard(shard).in_sync, has_store) >= min_copies &&
-         !is_awaiting_move_record(shard);
+         !is_awaiting_in_sync_target() && !is_awaiting_move_record(shard);
+}
+
+bool View::is_awaiting_in_sync_target() const {
+  return min_copies > 1 && std::ranges::any_of(shards, [this](const ShardEntry& entry) {
+           return entry.in_sync.size() < min_copies;
+         });
 }
 
 bool View::is_awaiting_move_record(ShardId shard) const {
@@ -22,6 +28,12 @@ bool View::is_awaiting_move_record(ShardId shard) const {
 bool View::is_foreign_volume(VolumeId logged_id) const {
   return volume_id != VolumeId{} && logged_id != volume_id &&
          (logged_id != VolumeId{} || !accepts_logs_without_volume_id);
+}
+
+bool View::is_foreign_log(VolumeId logged_id, TargetId target, StoreId store_id) const {
+  const StoreId registered_id = get_target(target).store_registration.store_id;
+  return is_foreign_volume(logged_id) || (logged_id == VolumeId{} && registered_id != StoreId{} &&
+                                          registered_id != store_id && volume_id != VolumeId{});
 }
 
 bool View::has_served() const {

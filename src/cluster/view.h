@@ -64,8 +64,8 @@ enum class SlowPart : uint8_t { none, disk, link, reads };
 // Of a failed target for which a spare is ready; see monitor/policy/spare_rules.h.
 enum class ReplacementState : uint8_t {
   none,
-  planned,  // Its peer verifies its own copy.
-  due,      // In addition, spare_delay has passed.
+  planned,  // Half of spare_delay has passed.
+  due,      // spare_delay has passed, and its peer verifies its own copy.
 };
 
 // The monitors accept a target or a monitor only from the address in its entry.
@@ -146,6 +146,9 @@ struct View {
   const TargetEntry& get_target(TargetId target) const { return targets.at(to_integer(target)); }
   // A lost store is no copy, because it would not survive a crash of its target.
   bool has_min_copies(ShardId shard) const;
+  // Whether any shard has fewer in-sync targets than min_copies. No shard then acknowledges a
+  // write: a store that lacks one shard cannot serve alone, so it is no second copy of the others.
+  bool is_awaiting_in_sync_target() const;
   // False until a shard has had a primary.
   bool has_served() const;
   bool is_host_held(std::string_view name) const;
@@ -157,8 +160,11 @@ struct View {
   }
   // Whether every in-sync target of `shard` is in `unrecorded_moves`.
   bool is_awaiting_move_record(ShardId shard) const;
-  // Whether a log that has records, and names `logged_id`, belongs to another `format`.
+  // Whether state that names `logged_id` belongs to another `format`.
   bool is_foreign_volume(VolumeId logged_id) const;
+  // The same for a log that has records, in the store `store_id` of `target`. A log without a
+  // volume id is identified by its store, which must be the one that `target` has last had open.
+  bool is_foreign_log(VolumeId logged_id, TargetId target, StoreId store_id) const;
   template <class Epoch>
   Epoch raise_to_floor(Epoch epoch) const {
     return std::max(epoch, Epoch{epoch_floor});
@@ -226,7 +232,8 @@ struct View {
   // The volume has served under a release without volume ids, so its logs may lack one.
   bool accepts_logs_without_volume_id = false;
   ViewId last_move;  // The view that last changed a target's address; see move_proof.h.
-  // Moved targets, which acknowledge nothing alone until other nodes have recorded `last_move`.
+  // Moved targets, and those that had no log at a cold start. They acknowledge nothing alone until
+  // other nodes have recorded `last_move`.
   std::vector<TargetId> unrecorded_moves;
   // From a cold start until enough hosts have reported their `last_move`. No host joins meanwhile.
   bool is_move_check_pending = false;

@@ -39,6 +39,9 @@ void add_target_details(const ClusterStatus& status, const TargetStatus& target,
       std::ranges::count(status.shards, store_detail, &ShardStatus::waiting_reason) == 0) {
     details.push_back(store_detail);
   }
+  if (target.is_up && target.store.is_opening()) {
+    details.push_back(fmt::format("{} is formatting or opening its store", target.name));
+  }
   if (target.state == TargetState::draining || target.state == TargetState::drained) {
     details.push_back(fmt::format("{0} is {1}; `fencevol target undrain {0}` returns it to service",
                                   target.name, get_state_name(target.state)));

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/counters.h"
+#include "monitor/policy/move_proof.h"
 #include "protocol/channels.h"
 
 namespace fencevol {
@@ -63,7 +64,15 @@ void HeartbeatServer::handle_message(uint64_t session_id, MemberMessage& message
   const bool is_congested = session.connection->get_stream().get_queued_bytes() > max_queued_bytes;
   if (const Status status = register_heartbeat(session, heartbeat); !status) {
     increment_counter<"membership.heartbeat_rejected">();
-    if (!is_congested) {
+    if (is_congested) {
+      return;
+    }
+    if (status.error().code == ErrorCode::inconclusive) {
+      // It grants nothing, but lets the sender open its store and report its logs.
+      session.receive_time = context_.loop.get_time();
+      session.connection->send(
+          HeartbeatAcknowledgement{.send_time = heartbeat.send_time, .pair_count = 0});
+    } else {
       session.connection->send(HeartbeatRejection{status.error().message});
     }
     return;
@@ -117,27 +126,30 @@ Status HeartbeatServer::check_target_identity(const Heartbeat& heartbeat) {
   }
   const TimePoint now = context_.loop.get_time();
   const size_t index = to_integer(target->target);
-  const std::vector<TargetEntry>& entries = observer_.get_accepted_view().targets;
+  const View& view = observer_.get_accepted_view();
+  const std::vector<TargetEntry>& entries = view.targets;
   const std::string& name =
       index < entries.size() ? entries[index].name : context_.cluster.targets[index].name;
   const bool is_replaced = index < entries.size() && target->is_replaced_in(entries[index]);
   const bool is_readmitted =
       is_replaced && target->name == readmitted_name_ && now < readmission_end_time_;
+  record_unnamed_target(*target, name);
   registry_.advance_time(now);
   const TargetHeartbeat* other =
       registry_.find_other_process(target->target, heartbeat.incarnation, now);
   // A monitor that has just started may have heard the second machine first.
   const auto rank_process = [&](const TargetHeartbeat& process) {
     const bool has_entry = index < entries.size();
-    return std::pair(
+    return std::tuple(
+        has_entry && shows_lost_replacement(view, process),
         has_entry && entries[index].address == process.address &&
             get_file_address(context_.cluster, entries[index], index) == process.address,
         has_entry && entries[index].boot_id == process.boot_id);
   };
   // I16: a view on an old disk must not keep out the target that would expose it. No address can
   // be applied until a cold start has ended, which needs the target.
-  const bool may_have_moved = observer_.is_view_unconfirmed() ||
-                              heartbeat.get_view_id() > observer_.get_accepted_view().get_id();
+  const bool may_have_moved =
+      observer_.is_view_unconfirmed() || heartbeat.get_view_id() > view.get_id();
   std::string conflict;
   if (is_replaced && !is_readmitted) {
     increment_counter<"membership.replaced_target_rejected">();
@@ -153,7 +165,32 @@ Status HeartbeatServer::check_target_identity(const Heartbeat& heartbeat) {
     return {};
   }
   conflicts_.record_conflict(name, conflict, now);
-  return make_error(ErrorCode::busy, "{}", conflict);
+  const bool are_logs_needed = index < entries.size() && is_opening_assigned_store(view, *target);
+  return make_error(are_logs_needed ? ErrorCode::inconclusive : ErrorCode::busy, "{}", conflict);
+}
+
+void HeartbeatServer::record_unnamed_target(const TargetHeartbeat& target,
+                                            const std::string& expected_name) {
+  const TimePoint now = context_.loop.get_time();
+  std::erase_if(unnamed_targets_, [&](const auto& entry) {
+    return entry.first == target.name || now - entry.second.second >= IdentityConflicts::lifetime;
+  });
+  if (target.name != expected_name) {
+    unnamed_targets_[target.name] = {target, now};
+  }
+}
+
+std::vector<const TargetHeartbeat*> HeartbeatServer::list_unnamed_targets(const View& view) const {
+  std::vector<const TargetHeartbeat*> targets;
+  for (const auto& [name, record] : unnamed_targets_) {
+    const auto& [target, time] = record;
+    if (context_.loop.get_time() - time < IdentityConflicts::lifetime &&
+        to_integer(target.target) < view.targets.size() &&
+        view.get_target(target.target).name != name) {
+      targets.push_back(&target);
+    }
+  }
+  return targets;
 }
 
 Status HeartbeatServer::register_heartbeat(Session& session, const Heartbeat& heartbeat) {

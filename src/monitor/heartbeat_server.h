@@ -40,6 +40,7 @@ class HeartbeatServer {
   Status listen();
   void accept_stream(std::unique_ptr<Stream> stream);
   // Checks the parts that do not depend on the receiver, so it also serves relayed heartbeats.
+  // Fails with ErrorCode::inconclusive for a spare whose logs may show that the view is old.
   Status validate_heartbeat(const Heartbeat& heartbeat);
   // Sends the committed `view` to the members that need it at once, and to all if there is time.
   void publish_view(ViewPointer view);
@@ -48,6 +49,8 @@ class HeartbeatServer {
 
   // Accepts the heartbeats of this replaced target for a few seconds, as evidence for `force`.
   void readmit_target(std::string name);
+  // See Evidence::unnamed_targets. Most of them are refused, and so are not in the registry.
+  std::vector<const TargetHeartbeat*> list_unnamed_targets(const View& view) const;
 
  private:
   struct Session {
@@ -60,6 +63,7 @@ class HeartbeatServer {
 
   void handle_message(uint64_t session_id, MemberMessage& message);
   Status check_target_identity(const Heartbeat& heartbeat);
+  void record_unnamed_target(const TargetHeartbeat& target, const std::string& expected_name);
   Status register_heartbeat(Session& session, const Heartbeat& heartbeat);
   void send_view_update(Session& session);
   void close_session(uint64_t session_id, bool is_closed_by_member);
@@ -71,6 +75,7 @@ class HeartbeatServer {
   Observer& observer_;
   ViewHistory history_;
   std::map<uint64_t, Session> sessions_;
+  std::map<std::string, std::pair<TargetHeartbeat, TimePoint>> unnamed_targets_;
   std::string readmitted_name_;
   TimePoint readmission_end_time_;
   uint64_t next_session_id_ = 0;

@@ -590,6 +590,7 @@ Evidence Monitor::collect_current_evidence(std::string_view readmitted_name) {
       evidence.spares.push_back(&record.first);
     }
   }
+  evidence.unnamed_targets = server_.list_unnamed_targets(get_view());
   const bool is_request_current =
       requested_targets_.cold_start == consensus_.get_generations().cold_start &&
       requested_targets_.entries.size() == evidence.targets.size();

@@ -251,9 +251,10 @@ class RequestHandler {
         }
         return TargetId{index};
       }
-      if (is_replaced && target.is_recent) {
+      if (target.is_recent && (is_replaced || (entry.name == name &&
+                                               target.find_heartbeat()->replacement_count != 0))) {
         return make_error(ErrorCode::busy, "{} has replaced {}, and is running; stop it first",
-                          entry.name, name);
+                          target.find_heartbeat()->name, name);
       }
       if (is_replaced) {
         monitor_->readmit_target(name);

@@ -187,7 +187,7 @@ ClusterStatus make_cluster_status(const NodeContext& context, Monitor& monitor) 
                        .warnings = list_warnings(view, evidence)};
   status.view.name_filter.hashes = {};
   for (const SpareOffer* spare : evidence.spares) {
-    status.spares.push_back(*spare);
+    status.spares.emplace_back(*spare).problem = find_spare_problem(view, evidence, *spare);
   }
   status.is_view_unconfirmed = monitor.get_consensus().is_view_unconfirmed();
   status.is_view_old = find_lost_view(view, evidence).has_value();

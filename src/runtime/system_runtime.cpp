@@ -175,6 +175,9 @@ class UringRuntime final : public SystemRuntime {
   Result<FileAttributes> inspect_file(const std::string& path) const override {
     return read_file_attributes(path);
   }
+  bool is_open_for_writing(const std::string& path) const override {
+    return has_writing_process(path);
+  }
   Status check_file_location(const std::string& path,
                              const std::string& mount_point) const override {
     return check_location_is_attached(path, mount_point);

@@ -9,7 +9,7 @@
 #include "runtime/loop/concurrency.h"
 #include "target/claim_file.h"
 #include "target/replication/recovery/store_opener.h"
-#include "target/store/store_layout.h"
+#include "target/spare_store.h"
 
 namespace fencevol {
 namespace {
@@ -20,7 +20,10 @@ constexpr Duration call_timeout = 3s;
 class SpareNode final : public Node {
  public:
   explicit SpareNode(const NodeContext& context)
-      : context_(context), cluster_(context.cluster), pair_count_(get_pair_count(cluster_)) {
+      : context_(context),
+        cluster_(context.cluster),
+        pair_count_(get_pair_count(cluster_)),
+        store_(context) {
     const auto exit_on_error = [this](const Status& status) {
       if (!status) {
         context_.runtime.exit_with_error(status.error());
@@ -59,41 +62,22 @@ class SpareNode final : public Node {
     const Duration interval = std::clamp(context_.node.settings.spare_delay / 4, min_offer_interval,
                                          max_spare_offer_interval);
     while (!state_.assignment) {
-      co_await inspect_store();
+      co_await store_.inspect_store();
       if (Status status = co_await send_offers(); !status) {
         co_return status;
       }
-      co_await sleep_for(context_.loop, state_.assignment ? Duration{} : interval);
+      co_await sleep_for(context_.loop, state_.assignment      ? Duration{}
+                                        : store_.is_checking() ? min_offer_interval
+                                                               : interval);
     }
+    StoreParameters parameters =
+        make_store_parameters(cluster_, state_.assignment->target, cluster_.data_shard_count);
+    parameters.cluster_id = get_pair_cluster_id(cluster_.cluster_id, state_.pair);
+    co_await store_.begin_format(std::move(parameters));
     if (!is_stopping_) {
       start_target();
     }
     co_return {};
-  }
-
-  // I3: only a blank store is offered. The store of a replaced target is not one.
-  Task<> inspect_store() {
-    const NodeConfig& node = context_.node;
-    const Result<StoreParameters> parameters = co_await read_store_parameters(context_);
-    const Result<std::unique_ptr<File>> file = context_.loop.open_file(node.store_path);
-    std::string problem;
-    if (parameters || parameters.error().code != ErrorCode::not_found) {
-      problem = fmt::format("{} is not blank{}", node.store_path,
-                            parameters ? "" : ": " + parameters.error().message);
-    } else if (!file && !node.store_path.starts_with(node.data_directory + "/")) {
-      problem = file.error().message;
-    }
-    if (std::exchange(problem_, problem) != problem && !problem.empty()) {
-      log_warning("this spare can replace no target: {}", problem);
-    }
-    const uint64_t size =
-        file && (*file)->get_size() != 0 ? (*file)->get_size() : node.settings.target.store_size;
-    const uint32_t group_count =
-        make_store_parameters(cluster_, TargetId{}, cluster_.data_shard_count).get_group_count();
-    data_capacity_bytes_ =
-        size < min_store_size
-            ? 0
-            : StoreLayout::make_for_size(size, group_count).get_data_capacity() * block_size;
   }
 
   // A pair that does not answer delays no other, unless it has the spare's claim.
@@ -120,7 +104,7 @@ class SpareNode final : public Node {
           state_.claim->operator_revision != reply.operator_revision) {
         increment_counter<"membership.spare_claim_refused">();
         next = ClaimState{};
-      } else if (!state_.claim && !next && reply.vacancy) {
+      } else if (!state_.claim && !next && reply.vacancy && store_.confirm_for_claim()) {
         next = {.pair = pair, .claim = reply.vacancy};
       }
     }
@@ -136,8 +120,8 @@ class SpareNode final : public Node {
                            .name = node.name,
                            .address = node.address,
                            .failure_domain = node.failure_domain,
-                           .data_capacity_bytes = data_capacity_bytes_,
-                           .problem = problem_,
+                           .data_capacity_bytes = store_.get_data_capacity_bytes(),
+                           .problem = store_.get_problem(),
                            .claim = state_.pair == pair ? state_.claim : std::nullopt};
     size_t& leader_index = leader_indexes_[pair];
     Result<SpareOfferReply> reply;
@@ -179,9 +163,8 @@ class SpareNode final : public Node {
   const NodeContext context_;
   ClusterConfig cluster_;
   uint32_t pair_count_;
+  SpareStore store_;
   std::map<PairIndex, size_t> leader_indexes_;
-  std::string problem_;
-  uint64_t data_capacity_bytes_ = 0;
   ClaimState state_;  // As on the disk.
   bool is_stopping_ = false;
   std::unique_ptr<Node> target_;

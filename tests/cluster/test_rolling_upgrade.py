@@ -7,7 +7,7 @@ import pytest
 from harness import BIN_DIRECTORY, FENCEVOL, run_command, wait_until
 from test_alert_inputs import fetch_cluster_values, is_alert_firing
 from test_monitoring import fetch_metrics, get_values
-from test_spares import get_spare_states, wait_for_warning
+from test_spares import wait_for_spare_problem, wait_for_warning
 from verifying_load import run_load
 
 NEXT_FENCEVOL = BIN_DIRECTORY / "fencevol-next"
@@ -159,6 +159,6 @@ def test_old_nodes_are_refused_after_finalization(unstarted_cluster):
     start_node(cluster, monitor, NEXT_FENCEVOL)
 
     cluster.reopen_cluster("--spares", 1)
-    wait_until(lambda: get_spare_states(cluster) == {"spare-0": "ready"}, "the spare offers itself")
+    wait_for_spare_problem(cluster, "lacks wire version")
     cluster.targets[0].kill_process()
     wait_for_warning(cluster, "spare-0 cannot replace target-0: its release")

@@ -1,6 +1,7 @@
 """A spare replaces a failed target, which then neither returns nor loses its store."""
 
 import hashlib
+import os
 import shutil
 
 import nbd
@@ -9,9 +10,9 @@ import time
 
 from clients import open_disk, run_qemu_io
 from harness import MIB, wait_until
-from store_files import get_store_path, wait_for_reason, write_bytes_at
+from store_files import create_sparse_file, get_store_path, wait_for_reason, write_bytes_at
 from test_alert_inputs import fetch_cluster_values
-from test_damaged_log_end import BLOCK_SIZE, expect_data, tear_log
+from test_damaged_log_end import BLOCK_SIZE, expect_data, flip_bit, tear_log
 from test_misread_blocks import stop_target_with_the_last_good_copy
 from verifying_load import run_load
 
@@ -39,12 +40,20 @@ def hash_store(target):
     return hashlib.sha256(get_store_path(target).read_bytes()).digest()
 
 
-def start_new_spare(cluster):
+def wait_for_spare_problem(cluster, text):
+    def has_problem():
+        (spare,) = cluster.get_status()["spares"]
+        return spare["state"] == "unusable" and text in spare["problem"]
+
+    wait_until(has_problem, f"the spare is unusable: {text}")
+
+
+def start_new_spare(cluster, extra_lines=""):
     """Unlike `cluster up`, it starts no other node."""
     name = f"spare-{len(cluster.spares)}"
     address = cluster.make_unused_address(cluster.targets[0])
     with cluster.config_path.open("a") as file:
-        file.write(f'\n[[spares]]\nname = "{name}"\naddress = "{address}"\n')
+        file.write(f'\n[[spares]]\nname = "{name}"\naddress = "{address}"\n{extra_lines}')
     (cluster.directory / name).mkdir()
     cluster.spares[-1].start_process()
     return cluster.spares[-1]
@@ -235,3 +244,157 @@ def test_replaced_target_with_a_damaged_log_end_can_be_forced(unstarted_cluster,
     kept_count = 9 if damage == "torn" else 5
     reads = [f"read -P {101 + index} {index * BLOCK_SIZE} 4k" for index in range(kept_count)]
     run_qemu_io(cluster.hosts[0], disk, *reads)
+
+
+def test_block_that_is_damaged_after_the_verification_stops_the_replacement(unstarted_cluster):
+    """K906. The spare is paused after its first offer, so that its claim follows the damage."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["spare_delay=3s", "target.cache_size=0"])
+    peer, target = cluster.targets
+    disk, block = cluster.create_disk(is_shared=True), os.urandom(BLOCK_SIZE)
+    with open_disk(cluster.hosts[0], disk) as writer:
+        writer.pwrite(block, 0, nbd.CMD_FLAG_FUA)
+    cluster.hosts[0].restart_process()
+    spare = start_new_spare(cluster)
+    wait_until(lambda: get_spare_states(cluster) == {"spare-0": "ready"}, "the spare is ready")
+    spare.pause_process()
+    target.kill_process()
+
+    def is_verified():
+        is_due = "once its peer has verified" in str(cluster.get_status()["health_details"])
+        return is_due and not cluster.get_node_status(peer)["waiting_reason"]
+
+    wait_until(is_verified, "the peer has verified its blocks")
+    time.sleep(0.5)  # The verification starts at the peer's next tick.
+    while (offset := get_store_path(peer).read_bytes().find(block)) >= 0:
+        flip_bit(get_store_path(peer), offset)
+    with open_disk(cluster.hosts[1], disk) as reader, pytest.raises(nbd.Error):
+        reader.pread(BLOCK_SIZE, 0)
+    spare.resume_process()
+    time.sleep(3)  # The spare repeats its offer four times.
+    assert list_target_names(cluster) == ["target-0", "target-1"]
+    wait_for_reason(cluster, peer, "a spare replaces target-1, which waits until")
+    target.start_process()
+    expect_data(cluster, disk, block)
+
+
+def test_pair_reset_is_refused_while_a_replaced_target_may_have_data(unstarted_cluster):
+    """K907."""
+    cluster = unstarted_cluster
+    replace_second_target(cluster)
+    (peer, replaced), (spare,) = cluster.targets, cluster.spares
+    cluster.cut_power([peer, spare])
+    for node in (peer, spare):
+        shutil.rmtree(node.directory / "data")
+        node.start_process()
+    for node in (peer, spare):
+        wait_for_reason(cluster, node, "an empty one is created")
+    reset_command = ["pair", "reset", 0, "--accept-data-loss"]
+    error = cluster.run_failing_cli(*reset_command)
+    assert "target-1, which spare-0 has replaced, may have data" in error
+
+    replaced.start_process()
+    wait_for_warning(cluster, "target-1 is refused")
+    cluster.replace_config_text('name = "target-1"', 'name = "retired"')
+    assert "target-1 runs beside spare-0" in cluster.run_failing_cli(*reset_command)
+    replaced.kill_process()
+    wait_until(lambda: not cluster.get_status()["warnings"], "the monitors hear no other target")
+    cluster.run_cli(*reset_command)
+    cluster.wait_for_health("redundant")
+
+
+def test_replaced_target_does_not_open_its_store_beside_an_outdated_monitor(unstarted_cluster):
+    """K1003."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=SETTINGS)
+    cluster.reopen_cluster("--spares", 1)
+    outdated_monitor, replaced = cluster.monitors[2], cluster.targets[1]
+    cluster.cut_power([outdated_monitor, replaced])
+    wait_for_targets(cluster, ["target-0", "spare-0"])
+    store_hash = hash_store(replaced)
+    for monitor in cluster.monitors[:2]:
+        monitor.pause_process()
+    outdated_monitor.start_process()
+    replaced.start_process()
+    wait_until(lambda: cluster.get_node_status(replaced)["state"] != "down", "it is heard")
+    time.sleep(1)  # An accepted target would open its store.
+    for monitor in cluster.monitors[:2]:
+        monitor.resume_process()
+    wait_for_warning(cluster, "target-1 is refused")
+    assert hash_store(replaced) == store_hash
+
+
+@pytest.mark.parametrize("is_written_when_ready", [False, True])
+def test_spare_with_data_after_its_first_mebibyte_is_unusable(
+    unstarted_cluster, is_written_when_ready
+):
+    """K1001."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=[*SETTINGS, "min_copies=2"])
+    disk, target = cluster.create_disk(), cluster.targets[1]
+    path = create_sparse_file(cluster.scratch_directory / "spare-store", 64 * MIB)
+    if not is_written_when_ready:
+        write_bytes_at(path, 40 * MIB, b"old data")
+    start_new_spare(cluster, f'store_path = "{path}"\n')
+    if is_written_when_ready:
+        wait_until(lambda: get_spare_states(cluster) == {"spare-0": "ready"}, "the spare is ready")
+        write_bytes_at(path, 40 * MIB, b"new data")
+        target.kill_process()
+    wait_for_spare_problem(cluster, f"unknown data at offset {40 * MIB}")
+    assert list_target_names(cluster) == ["target-0", "target-1"]
+    cluster.reopen_cluster()
+    run_qemu_io(cluster.hosts[0], disk, "write -P 2 0 4k", "flush")
+
+
+def test_smaller_spare_is_ready_only_while_the_data_fits(unstarted_cluster):
+    """K1001."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=SETTINGS)
+    start_new_spare(cluster, 'target.store_size = "56M"\n')
+    wait_until(lambda: get_spare_states(cluster) == {"spare-0": "ready"}, "the spare is ready")
+    size = cluster.get_node_status(cluster.targets[0])["data_capacity_bytes"] * 94 // 100 // MIB
+    writes = [f"write -P 1 {offset}M 1M" for offset in range(size)]
+    run_qemu_io(cluster.hosts[0], cluster.create_disk(), *writes, "flush")
+    wait_for_spare_problem(cluster, "of data would fill over 90%")
+    cluster.targets[1].kill_process()
+    wait_for_warning(cluster, "spare-0 cannot replace target-1: its store holds")
+
+
+def shrink_second_store(cluster, settings):
+    """Returns a disk that does not fit into the new store of target-1, whose other shards do."""
+    cluster.start_cluster(host_count=1, settings=settings)
+    disk, target = cluster.create_disk(), cluster.targets[1]
+    run_qemu_io(cluster.hosts[0], disk, "write -P 1 0 32M", "flush")
+    cluster.cut_power([target])
+    shutil.rmtree(target.directory / "data")
+    (target.directory / "data").mkdir()
+    create_sparse_file(get_store_path(target), 32 * MIB)
+    target.start_process()
+    wait_for_reason(cluster, target, "the store is full")
+
+    def count_sole_copies():
+        return sum(len(shard["in_sync"]) == 1 for shard in cluster.get_status()["shards"])
+
+    wait_until(lambda: count_sole_copies() == 1, "only one shard has one copy")
+    return disk
+
+
+def test_target_that_cannot_resync_one_shard_is_replaced(unstarted_cluster):
+    """K1002."""
+    cluster = unstarted_cluster
+    disk = shrink_second_store(cluster, SETTINGS)
+    start_new_spare(cluster)
+    wait_for_targets(cluster, ["target-0", "spare-0"])
+    run_qemu_io(cluster.hosts[0], disk, "read -P 1 0 32M", "write -P 2 0 4k", "flush")
+    cluster.run_cli("scrub")
+
+
+def test_store_that_lacks_a_shard_is_no_second_copy(unstarted_cluster):
+    """K1130. After the peer's loss, no store could serve a write that was saved in that state."""
+    cluster = unstarted_cluster
+    shrink_second_store(cluster, [*SETTINGS, "min_copies=2"])
+    cluster.run_failing_cli("disk", "create", "vm", "--size", "1M", "--timeout", "3s")
+    assert cluster.get_status()["health"] == "writes_wait"
+    start_new_spare(cluster)
+    wait_for_targets(cluster, ["target-0", "spare-0"])
+    cluster.create_disk()

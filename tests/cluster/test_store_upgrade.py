@@ -1,6 +1,7 @@
 """Stores of release 0.2.0 store zeros, and have the cluster id as their checksum key."""
 
 import random
+import shutil
 import time
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from clients import open_disk
 from harness import KIB, MIB
 from store_files import get_store_path
+from test_histories import wait_for_warning
 from test_old_disks import start_nodes
 from test_upgrade import install_fixture
 
@@ -57,3 +59,28 @@ def test_every_block_of_release_0_2_0_is_read_back_from_each_target(unstarted_cl
         cluster.run_cli("target", "drain", drained_target.name)
         verify_every_block(host)
         cluster.run_cli("target", "undrain", drained_target.name)
+
+
+def test_log_without_a_volume_id_is_accepted_only_in_the_registered_store(unstarted_cluster):
+    """K923. Once a target has another store, its former one equals that of another volume."""
+    cluster = unstarted_cluster
+    install_fixture(cluster, "0.2.0")
+    target = cluster.targets[1]
+    shutil.copytree(target.directory / "data", target.directory / "old-data")
+    cluster.reopen_cluster()
+
+    def restart_with_data(source):
+        cluster.wait_for_health("redundant")
+        cluster.cut_power([target])
+        cluster.wait_for_exclusion(target)
+        shutil.rmtree(target.directory / "data")
+        if source:
+            shutil.copytree(target.directory / source, target.directory / "data")
+        target.start_process()
+
+    restart_with_data("old-data")
+    restart_with_data(None)
+    restart_with_data("old-data")
+    wait_for_warning(cluster, "the store of target-1 belongs to another volume")
+    cluster.run_failing_cli("wait", "--timeout", "3s")
+    verify_every_block(cluster.hosts[0])

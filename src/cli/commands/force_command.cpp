@@ -170,6 +170,23 @@ Task<Status> force_monitor_instances(const PairSet& pairs, const NodeConfig& mon
   co_return status;
 }
 
+// `force` can readmit a replaced target, which the reset would refuse as another volume's. The
+// monitors know only whether it runs, so the file tells whether it still exists.
+Status check_no_replaced_store(const ClusterConfig& cluster, const View& view) {
+  for (const TargetEntry& entry : view.targets) {
+    for (const std::string& name : entry.replaced_names) {
+      if (find_node(cluster, name)) {
+        return make_error(ErrorCode::busy,
+                          "{0}, which {1} has replaced, may have data; stop {1}, and start and "
+                          "force {0}. If its store is lost too, stop it, give its entry in this "
+                          "command's file another name, and repeat the command",
+                          name, entry.name);
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Task<Status> reset_pair(AdminContext context, PairIndex index) {
@@ -179,8 +196,14 @@ Task<Status> reset_pair(AdminContext context, PairIndex index) {
                          index, pairs.get_count());
   }
   const AdminContext pair = pairs.get_context(index);
-  const Status status = co_await force_target(pair, pair.cluster.targets.front().name,
-                                              VolumeId{pair.loop.get_random() | 1});
+  Status status = (co_await fetch_quorum_status(pair.loop, pair.cluster))
+                      .and_then([&](const ClusterStatus& current) {
+                        return check_no_replaced_store(context.cluster, current.view);
+                      });
+  if (status) {
+    status = co_await force_target(pair, pair.cluster.targets.front().name,
+                                   VolumeId{pair.loop.get_random() | 1});
+  }
   co_return add_error_context(fmt::format("pair {} is not reset", index), status).map([index] {
     fmt::print("pair {} has no disks, and refuses its former stores\n", index);
   });

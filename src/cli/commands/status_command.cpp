@@ -239,7 +239,10 @@ Json convert_spares(const ClusterConfig& cluster, const std::vector<ClusterStatu
   for (const ClusterStatus& status : statuses) {
     for (const SpareOffer& spare : status.spares) {
       releases[spare.name] = spare.release.name;
-      states[spare.name] = {spare.problem.empty() ? "ready" : "unusable", spare.problem};
+      // It is ready if it fits any pair.
+      if (states[spare.name].first != "ready") {
+        states[spare.name] = {spare.problem.empty() ? "ready" : "unusable", spare.problem};
+      }
     }
   }
   for (const ClusterStatus& status : statuses) {

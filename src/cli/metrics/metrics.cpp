@@ -114,7 +114,7 @@ void add_cluster_nodes(MetricSet& metrics, const ClusterStatus& status) {
                         {{"target", target.name}, {"part", std::string(get_part_name(part))}});
     }
   }
-  metrics.add_gauge("fencevol_cluster_spares_ready", "Running spares with a blank store.",
+  metrics.add_gauge("fencevol_cluster_spares_ready", "Running spares that can replace a target.",
                     std::ranges::count(status.spares, "", &SpareOffer::problem));
   for (const HostEntry& host : status.view.hosts) {
     if (host.is_removed && host.state != HostState::active) {

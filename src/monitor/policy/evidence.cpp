@@ -94,6 +94,18 @@ Duration TargetEvidence::get_disk_stall() const {
   return longest;
 }
 
+bool has_foreign_store(const View& view, const TargetHeartbeat& target) {
+  // The view registers the store of only the node that it names.
+  const bool is_named = target.name == view.get_target(target.target).name;
+  return std::ranges::any_of(target.shards, [&](const ShardReport& report) {
+    const VolumeId logged_id = report.logged_view.volume_id;
+    return report.has_records() &&
+           (is_named
+                ? view.is_foreign_log(logged_id, target.target, target.store.registration.store_id)
+                : view.is_foreign_volume(logged_id));
+  });
+}
+
 Evidence collect_evidence(const View& view, const MemberRegistry& registry,
                           std::span<const Observation* const> observations, size_t monitor_count,
                           TimePoint now, std::string_view readmitted_name) {
@@ -136,9 +148,7 @@ Evidence collect_evidence(const View& view, const MemberRegistry& registry,
     }
     target.rejects_fencing_hosts = evaluator.is_view_required(index, view.get_id());
     target.has_foreign_store =
-        std::ranges::any_of(target.get_reports(), [&view](const ShardReport& report) {
-          return report.has_records() && view.is_foreign_volume(report.logged_view.volume_id);
-        });
+        target.heartbeat != nullptr && has_foreign_store(view, *target.find_heartbeat());
   }
   for (const auto& [incarnation, record] : registry.get_records()) {
     if (registry.is_recent(record, now)) {

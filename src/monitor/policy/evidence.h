@@ -88,7 +88,12 @@ struct Evidence {
   std::span<const NodeConfig> configured_hosts;     // In this monitor's file.
   VolumeId new_volume_id{};                         // A random one, for a view that has none.
   std::vector<const SpareOffer*> spares;            // The recent offers.
+  // The running targets and assigned spares whose name is not the one in their TargetEntry.
+  std::vector<const TargetHeartbeat*> unnamed_targets;
 };
+
+// Whether a log in the store of `target` belongs to another volume than that of `view`.
+bool has_foreign_store(const View& view, const TargetHeartbeat& target);
 
 // `observations` are the recent ones, this monitor's included. A monitor without one counts as
 // hearing every member and as renewing every lease. A replaced target counts as silent, unless it

@@ -202,8 +202,7 @@ std::optional<Decision> decide_next_view(const View& view, const Evidence& evide
   if (evidence.is_cold_start(view)) {
     if (!find_shard_without_copy(view, evidence)) {
       confirm_view(evidence, round.draft);
-      round.draft.edit_view().is_move_check_pending =
-          find_move_check_wait_reason(view, evidence).has_value();
+      start_move_check(evidence, round.draft);
       register_target_machines(round);
     }
     return round.draft.take_decision();
@@ -279,6 +278,7 @@ Status draft_override(const View& view, const Evidence& evidence, TargetId targe
       draft.add_event("undrain", view.targets[index].name, "the monitors have lost later views");
     }
   }
+  adopt_recorded_moves(view, evidence, draft);
   adopt_target_names(view, evidence, draft);
   const std::string name_in_view = draft.edit_view().get_target(target).name;
   // The monitors would otherwise refuse the forced process, whose move their view lacks.
@@ -339,6 +339,14 @@ Status check_store_is_blank(const View& view, const Evidence& evidence, TargetId
   }
   if (member.get_reports().size() != view.shards.size()) {
     return make_error(ErrorCode::busy, "{} has yet to report its shards", name);
+  }
+  for (const TargetHeartbeat* other : evidence.unnamed_targets) {
+    if (other->target == target && other->name != member.find_heartbeat()->name) {
+      return make_error(ErrorCode::busy,
+                        "{0} runs beside {1}, and may have data; stop {1} and force {0}, or else "
+                        "stop {0}",
+                        other->name, name);
+    }
   }
   return {};
 }

@@ -72,7 +72,11 @@ struct TargetBackoff {
 };
 
 struct TargetTimers {
-  ConditionTimer failure;  // Towards spare_delay.
+  ConditionTimer failure;      // Towards spare_delay.
+  ConditionTimer lacks_spare;  // No spare that could replace it is offered.
+  // At the previous evaluation, of which a new leader has none. A change shows progress.
+  std::optional<size_t> in_sync_count;
+  std::optional<bool> was_opening;
   ConditionTimer slowness;
   ConditionTimer recovery;  // From TargetEntry::slow_part.
   TimePoint recovery_time;  // When that was last cleared.

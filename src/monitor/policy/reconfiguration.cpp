@@ -343,6 +343,10 @@ Result<Decision> decide_drain(const View& view, const Evidence& evidence, Target
   }
   const TargetEntry& entry = view.get_target(target);
   ViewDraft draft(view);
+  // With ReplacementState::due, a drain would be one that the monitors have ordered.
+  if (is_drained) {
+    draft.edit_view().targets[to_integer(target)].replacement_state = ReplacementState::none;
+  }
   if (entry.is_drained == is_drained) {
     return finish_operator_change(draft);
   }

@@ -11,47 +11,130 @@ namespace {
 
 // Stores of one size differ slightly in capacity if one of them has grown.
 constexpr uint64_t min_capacity_percentage = 90;
+// Of a spare that is smaller than the peer. The rest is for quotas, and for new data.
+constexpr uint64_t max_fill_percentage = 90;
+// An attempt that fails, as for lack of space, ends earlier.
+constexpr Duration min_progressing_resync_duration = 1s;
+// A new leader has had every offer by then.
+constexpr Duration offer_timeout = 3 * max_spare_offer_interval;
 
-// Whether the peer's report satisfies `predicate` for every shard, and it serves each alone. I16:
-// until it has served, `target` may have commits that the peer lacks.
+// Whether the peer's report satisfies `predicate` for every shard that excludes `target`, and it
+// serves each alone. I16: until it has served, `target` may have commits that the peer lacks.
 template <class Predicate>
 bool is_served_by_peer(const View& view, const Evidence& evidence, TargetId target,
                        Predicate predicate) {
   for (uint32_t index = 0; index < view.shards.size(); ++index) {
     const ShardId shard{index};
-    if (!view.get_shard(shard).is_confirmed_excluded(target) ||
-        !is_shard_serving(view, evidence, shard) ||
-        !predicate(*find_serving_report(view, evidence, shard))) {
+    const ShardEntry& entry = view.get_shard(shard);
+    if (!entry.is_in_sync(target) &&
+        (!entry.is_confirmed_excluded(target) || !is_shard_serving(view, evidence, shard) ||
+         !predicate(*find_serving_report(view, evidence, shard)))) {
       return false;
     }
   }
   return true;
 }
 
-// Whether `target` has no current data, and is not getting any. A drain is the operator's choice.
+// The operator's drain has no replacement_state; see decide_drain().
+bool is_drained_for_spare(const TargetEntry& entry) {
+  return entry.is_drained && entry.replacement_state == ReplacementState::due;
+}
+
+bool is_opening_store(const TargetEvidence& target) {
+  return target.is_recent && target.find_store_report()->is_opening();
+}
+
+// After a failed attempt, the report keeps the error as its waiting_reason.
+bool is_resync_progressing(const ShardReport& report) {
+  return report.role == ReplicaRole::resyncing &&
+         (report.waiting_reason.empty() ||
+          report.resync_duration >= min_progressing_resync_duration);
+}
+
+// Whether `target` lacks current data that its peer has, and is not getting it.
 bool has_failed(const View& view, const Evidence& evidence, TargetId id) {
   const TargetEntry& entry = view.get_target(id);
   const TargetEvidence& target = evidence.get_target(id);
-  if (entry.is_drained || view.is_in_any_sync_set(id)) {
+  const auto is_sole_copy = [id](const ShardEntry& shard) {
+    return shard.in_sync == std::vector{id};
+  };
+  if (view.is_fully_in_sync(id) || std::ranges::any_of(view.shards, is_sole_copy)) {
     return false;
+  }
+  if (entry.is_drained) {
+    return is_drained_for_spare(entry);
   }
   if (!target.is_recent || entry.slow_part != SlowPart::none ||
       target.get_disk_stall() >= min_reported_disk_stall) {
-    return true;
+    return !view.is_in_any_sync_set(id);
   }
-  return std::ranges::count(target.get_reports(), ReplicaRole::resyncing, &ShardReport::role) ==
-             0 &&
+  return std::ranges::none_of(target.get_reports(), is_resync_progressing) &&
          is_served_by_peer(view, evidence, id,
                            [](const ShardReport& report) { return !report.is_preparing_resync; });
+}
+
+// The end of an opening counts, but not its start, which a target that exits can repeat for ever.
+bool record_progress(const View& view, const Evidence& evidence, TargetId id,
+                     TargetTimers& timers) {
+  const size_t count = std::ranges::count_if(
+      view.shards, [id](const ShardEntry& shard) { return shard.is_in_sync(id); });
+  const StoreReport* store = evidence.get_target(id).find_store_report();
+  const bool was_opening =
+      std::exchange(timers.was_opening, is_opening_store(evidence.get_target(id))).value_or(false);
+  return count > std::exchange(timers.in_sync_count, count).value_or(count) ||
+         (was_opening && store != nullptr && store->state == StoreState::open);
 }
 
 bool may_replace(const View& view, const Evidence& evidence, TargetId target,
                  const SpareOffer& spare) {
   return view.get_target(target).replacement_state == ReplacementState::due &&
-         has_failed(view, evidence, target) && view.unverified_shards.empty() &&
+         !view.is_in_any_sync_set(target) && has_failed(view, evidence, target) &&
+         !is_opening_store(evidence.get_target(target)) && view.unverified_shards.empty() &&
          !view.is_move_check_pending && !find_spare_mismatch(view, evidence, target, spare) &&
          is_served_by_peer(view, evidence, target,
                            [](const ShardReport& report) { return report.is_copy_verified; });
+}
+
+// A target that is in sync for only some shards is drained, so that its peer serves and verifies
+// all of them. That drain ends with the replacement_state.
+void set_replacement_state(PolicyRound& round, TargetId target, ReplacementState state) {
+  const TargetEntry& entry = round.view.get_target(target);
+  const bool is_due = state == ReplacementState::due;
+  if (state != entry.replacement_state) {
+    round.draft.edit_view().targets[to_integer(target)].replacement_state = state;
+  }
+  if (is_drained_for_spare(entry) && !is_due) {
+    round.draft.edit_view().targets[to_integer(target)].is_drained = false;
+    round.draft.add_event("undrain", entry.name, "no spare replaces it");
+  } else if (is_due && !entry.is_drained && round.view.is_in_any_sync_set(target)) {
+    increment_counter<"membership.drained_for_spare">();
+    round.draft.edit_view().targets[to_integer(target)].is_drained = true;
+    round.draft.add_event("drain", entry.name,
+                          "it cannot resync every shard, so a spare replaces it");
+  }
+}
+
+std::optional<std::string> find_capacity_mismatch(const SpareOffer& spare, const std::string& name,
+                                                  std::span<const ShardReport> reports) {
+  uint64_t capacity = 0;
+  uint64_t live_bytes = 0;
+  for (const ShardReport& report : reports) {
+    capacity = std::max(capacity, report.data_capacity_bytes);
+    live_bytes += report.live_bytes;
+  }
+  if (spare.data_capacity_bytes < capacity / 100 * min_capacity_percentage) {
+    return fmt::format("its store holds {}, and that of {} holds {}",
+                       format_rounded_size(spare.data_capacity_bytes), name,
+                       format_rounded_size(capacity));
+  }
+  if (spare.data_capacity_bytes < capacity &&
+      live_bytes > spare.data_capacity_bytes / 100 * max_fill_percentage) {
+    return fmt::format(
+        "its store holds {}, which is less than that of {}, whose {} of data would fill over {}%",
+        format_rounded_size(spare.data_capacity_bytes), name, format_rounded_size(live_bytes),
+        max_fill_percentage);
+  }
+  return std::nullopt;
 }
 
 // The new revisions void a pending add_peer request, which is about the former machine.
@@ -82,21 +165,24 @@ void apply_spare_rules(PolicyRound& round) {
   for (uint32_t index = 0; index < round.view.targets.size(); ++index) {
     const TargetId target{index};
     const TargetEntry& entry = round.view.get_target(target);
-    const bool is_failed = has_failed(round.view, round.evidence, target);
-    const Duration duration =
-        round.timers.targets[index].failure.update(is_failed, round.evidence.now);
+    TargetTimers& timers = round.timers.targets[index];
+    const bool is_failed = !record_progress(round.view, round.evidence, target, timers) &&
+                           has_failed(round.view, round.evidence, target);
+    const Duration duration = timers.failure.update(is_failed, round.evidence.now);
     const Duration delay = std::max(round.settings.spare_delay, round.settings.target_timeout);
-    ReplacementState state = is_failed ? entry.replacement_state : ReplacementState::none;
-    if (duration >= delay / 2 &&
-        std::ranges::any_of(round.evidence.spares, [&](const SpareOffer* spare) {
+    const bool has_spare =
+        is_failed && std::ranges::any_of(round.evidence.spares, [&](const SpareOffer* spare) {
           return !find_spare_mismatch(round.view, round.evidence, target, *spare);
-        })) {
+        });
+    const bool has_lost_spare =
+        timers.lacks_spare.update(is_failed && !has_spare, round.evidence.now) >= offer_timeout;
+    ReplacementState state =
+        is_failed && !has_lost_spare ? entry.replacement_state : ReplacementState::none;
+    if (duration >= delay / 2 && has_spare) {
       state =
           duration >= delay ? ReplacementState::due : std::max(state, ReplacementState::planned);
     }
-    if (state != entry.replacement_state) {
-      round.draft.edit_view().targets[index].replacement_state = state;
-    }
+    set_replacement_state(round, target, state);
   }
 }
 
@@ -122,15 +208,23 @@ std::optional<std::string> find_spare_mismatch(const View& view, const Evidence&
       return fmt::format("it shares the failure_domain {} with {}", spare.failure_domain,
                          entry.name);
     }
-    for (const ShardReport& report : peer.get_reports()) {
-      if (spare.data_capacity_bytes < report.data_capacity_bytes / 100 * min_capacity_percentage) {
-        return fmt::format("its store holds {}, and that of {} holds {}",
-                           format_rounded_size(spare.data_capacity_bytes), entry.name,
-                           format_rounded_size(report.data_capacity_bytes));
-      }
+    if (auto mismatch = find_capacity_mismatch(spare, entry.name, peer.get_reports())) {
+      return mismatch;
     }
   }
   return std::nullopt;
+}
+
+std::string find_spare_problem(const View& view, const Evidence& evidence,
+                               const SpareOffer& spare) {
+  std::string problem;
+  for (uint32_t index = 0; index < view.targets.size(); ++index) {
+    problem = find_spare_mismatch(view, evidence, TargetId{index}, spare).value_or("");
+    if (problem.empty()) {
+      break;
+    }
+  }
+  return problem;
 }
 
 Decision decide_spare_claim(const View& view, const Evidence& evidence, const SpareOffer& spare) {

@@ -14,6 +14,9 @@ void apply_spare_rules(PolicyRound& round);
 std::optional<std::string> find_spare_mismatch(const View& view, const Evidence& evidence,
                                                TargetId target, const SpareOffer& spare);
 
+// Returns why `spare` can replace no target of the pair, or an empty string.
+std::string find_spare_problem(const View& view, const Evidence& evidence, const SpareOffer& spare);
+
 // Grants or refuses `spare.claim`, whose operator_revision is that of `view`.
 Decision decide_spare_claim(const View& view, const Evidence& evidence, const SpareOffer& spare);
 

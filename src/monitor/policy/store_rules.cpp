@@ -13,7 +13,9 @@ void record_open_store(PolicyRound& round, uint32_t index, const StoreReport& re
       report.mount_point.size() <= max_mount_point_size) {
     round.draft.edit_view().targets[index].store_mount_point = report.mount_point;
   }
-  if (report.registration != entry.store_registration) {
+  // A foreign store has no reports, and its registration would end its refusal.
+  if (report.registration != entry.store_registration &&
+      round.evidence.targets[index].get_reports().size() == round.view.shards.size()) {
     round.draft.edit_view().targets[index].store_registration = report.registration;
   }
   if (round.view.checksum_key == 0 && report.proposed_checksum_key != 0) {

@@ -150,6 +150,12 @@ void restore_settings(const OperatorSettings& settings, ViewDraft& draft) {
 }  // namespace
 
 std::optional<std::string> find_lost_view(const View& view, const Evidence& evidence) {
+  // The logs of such a spare would be attributed to the target that it has replaced.
+  if (std::ranges::any_of(evidence.unnamed_targets, [&view](const TargetHeartbeat* target) {
+        return shows_lost_replacement(view, *target);
+      })) {
+    return describe_lost_move(view, evidence);
+  }
   for (uint32_t index = 0; index < view.targets.size(); ++index) {
     const TargetId witness{index};
     if (const auto detail = describe_lost_view(view, evidence, witness)) {
@@ -166,19 +172,12 @@ std::optional<std::string> find_lost_view(const View& view, const Evidence& evid
                          view.shards[shard].epoch);
     }
   }
-  if (const std::optional<std::string> host_name = find_witness_of_lost_move(view, evidence)) {
-    return fmt::format(
-        "{} has recorded a target's move that their view does not show. Put their current disks "
-        "back, or run only the moved target, at its new address, and force it",
-        *host_name);
-  }
-  return std::nullopt;
+  return describe_lost_move(view, evidence);
 }
 
 // A view that has never served is that of monitors which were formatted again.
 bool is_cold_start_needed(const View& view, const Evidence& evidence) {
-  return (view.has_served() ? find_witness_of_lost_move(view, evidence)
-                            : find_lost_view(view, evidence))
+  return (view.has_served() ? describe_lost_move(view, evidence) : find_lost_view(view, evidence))
       .has_value();
 }
 

@@ -14,8 +14,8 @@ namespace fencevol {
 // force.
 std::optional<std::string> find_lost_view(const View& view, const Evidence& evidence);
 
-// Whether a confirmed view has turned out to be old before any host could use it. Only a cold start
-// admits a target at any address, and makes an override restore the hosts and the settings.
+// Whether a confirmed view has turned out to be old. Only a cold start admits a target at any
+// address, and makes an override restore the hosts and the settings.
 bool is_cold_start_needed(const View& view, const Evidence& evidence);
 
 // Tells the operator what to do about TargetEvidence::has_foreign_store.

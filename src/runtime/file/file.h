@@ -62,6 +62,7 @@ struct FileAttributes {
   uint32_t link_count = 0;
   // Identifies the file or block device, whatever it holds, also after a reboot. Zero if unknown.
   uint64_t device_id = 0;
+  uint64_t written_sector_count = 0;  // Of a block device, by all programs since it was attached.
 };
 
 // Operations run concurrently and complete in any order, always from the event loop, and transfer

@@ -4,8 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 #include <filesystem>
+#include <sstream>
 
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -27,6 +29,17 @@ std::string describe_block_device(uint32_t major_number, uint32_t minor_number) 
   return description.empty() ? "" : description + partition_start.value_or("");
 }
 
+// The seventh field of Documentation/block/stat.rst.
+uint64_t read_written_sector_count(uint32_t major_number, uint32_t minor_number) {
+  const std::string path = fmt::format("/sys/dev/block/{}:{}/stat", major_number, minor_number);
+  std::istringstream fields(read_text_file(path).value_or(""));
+  uint64_t count = 0;
+  for (int index = 0; index < 7; ++index) {
+    fields >> count;
+  }
+  return count;
+}
+
 }  // namespace
 
 Result<FileAttributes> read_file_attributes(const std::string& path) {
@@ -44,11 +57,22 @@ Result<FileAttributes> read_file_attributes(const std::string& path) {
       is_device
           ? describe_block_device(file.stx_rdev_major, file.stx_rdev_minor)
           : fmt::format("{} {} {}", file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
-  return FileAttributes{.real_path = real_path,
-                        .is_device = is_device,
-                        .is_empty = !is_device && file.stx_size == 0,
-                        .link_count = file.stx_nlink,
-                        .device_id = description.empty() ? 0 : compute_crc64(encode(description))};
+  return FileAttributes{
+      .real_path = real_path,
+      .is_device = is_device,
+      .is_empty = !is_device && file.stx_size == 0,
+      .link_count = file.stx_nlink,
+      .device_id = description.empty() ? 0 : compute_crc64(encode(description)),
+      .written_sector_count =
+          is_device ? read_written_sector_count(file.stx_rdev_major, file.stx_rdev_minor) : 0};
+}
+
+// The kernel refuses a read lease while any process has the file open for writing.
+bool has_writing_process(const std::string& path) {
+  const Result<FileDescriptor> file = open_descriptor(path, O_RDONLY | O_NONBLOCK);
+  // An open during the lease sends a signal, and SIGURG is ignored by default.
+  return file && ::fcntl(file->get(), F_SETSIG, SIGURG) == 0 &&
+         ::fcntl(file->get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
 }
 
 Status link_file_durably(const std::string& path, const std::string& new_path) {

@@ -6,6 +6,7 @@
 namespace fencevol {
 
 Result<FileAttributes> read_file_attributes(const std::string& path);
+bool has_writing_process(const std::string& path);
 Status link_file_durably(const std::string& path, const std::string& new_path);
 Status rename_file_durably(const std::string& path, const std::string& new_path);
 

@@ -120,6 +120,8 @@ class Runtime {
   // Durably adds the hard link `new_path`, which does not exist, to a regular file.
   virtual Status link_file(const std::string& path, const std::string& new_path) = 0;
   virtual Result<FileAttributes> inspect_file(const std::string& path) const = 0;
+  // By any process. Known only for a regular file that this process owns, or as root.
+  virtual bool is_open_for_writing(const std::string& /*path*/) const { return false; }
   // Fails if `path`, which does not exist, may yet appear: it is a dangling link, a device, or
   // below `mount_point` while that is not mounted.
   virtual Status check_file_location(const std::string& /*path*/,

@@ -460,7 +460,7 @@ void Primary::fill_report(ShardReport& report) const {
                                         core_.get_target_name(report.change->peer));
   } else if (!service_) {
     report.waiting_reason = fmt::format("committing the log of shard epoch {}", epoch_);
-  } else if (core_.get_entry().in_sync.size() < core_.view->min_copies) {
+  } else if (core_.view->is_awaiting_in_sync_target()) {
     report.waiting_reason = fmt::format(
         "writes wait for another in-sync target, because min_copies is {}", core_.view->min_copies);
     for (const auto& link : links_) {

@@ -30,7 +30,10 @@ bool Primary::is_joiner() const {
 // wait for min_copies must not outgrow the absent store either, because they would then wait for
 // good.
 bool Primary::may_raise_quota() const {
-  return !fully_synced_targets_.empty() && core_.view->has_min_copies(core_.shard);
+  const View& view = *core_.view;
+  return !fully_synced_targets_.empty() &&
+         (view.is_awaiting_in_sync_target() ? core_.get_entry().in_sync.size() >= view.min_copies
+                                            : view.has_min_copies(core_.shard));
 }
 
 uint64_t Primary::get_quota() const {

@@ -75,7 +75,9 @@ void Replica::adopt_view(ViewPointer view) {
   }
   // A replica without a view takes no role, and refuses its peer.
   const ShardState& state = core_.store.get_appended_state();
-  const bool is_foreign = state.position.lsn != 0 && view->is_foreign_volume(state.view.volume_id);
+  const bool is_foreign =
+      state.position.lsn != 0 &&
+      view->is_foreign_log(state.view.volume_id, core_.get_self(), core_.conditions.store_id);
   core_.conditions.foreign.set_membership(core_.shard, is_foreign);
   if (is_foreign) {
     return;

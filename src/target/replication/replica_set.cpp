@@ -66,7 +66,7 @@ Task<Status> ReplicaSet::start_replicas() {
   store_ = std::move(*store);
   watcher_.emplace(context_, *member_, *store_);
   replicas_.resize(opener_.get_shard_count());
-  shard_conditions_.emplace(replicas_.size());
+  shard_conditions_.emplace(replicas_.size(), store_->get_identity().store_id);
   for (uint32_t index = 0; index < replicas_.size(); ++index) {
     const ShardId shard{index};
     get_loop(shard).post([this, shard] {

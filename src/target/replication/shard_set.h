@@ -31,8 +31,9 @@ class ShardSet {
 };
 
 struct ShardConditions {
-  explicit ShardConditions(size_t shard_count)
-      : stale(shard_count, true),
+  ShardConditions(size_t shard_count, StoreId store_id)
+      : store_id(store_id),
+        stale(shard_count, true),
         foreign(shard_count, true),
         lagging(shard_count, false),
         unprepared(shard_count, true),
@@ -50,6 +51,7 @@ struct ShardConditions {
 
   uint64_t count_live_blocks() const { return count_live_data_blocks() + live_block_counts[0]; }
 
+  const StoreId store_id;
   // In sync, but with an old copy on this disk. While there is one, the current disk may still be
   // put back. No other shard may then continue alone on the old disk, or neither would be complete.
   // It contains every shard until that shard's replica says otherwise.

@@ -64,6 +64,46 @@ Task<Result<bool>> check_may_overwrite(StoreFile& file, StoreParameters paramete
   co_return make_error(ErrorCode::already_exists, "{}", existing.error().message);
 }
 
+struct PreparedStore {
+  std::unique_ptr<StoreFile> file;
+  StoreLayout layout;
+};
+
+Task<Result<PreparedStore>> prepare_store(NodeContext context, StoreParameters parameters,
+                                          FormatMode mode, uint64_t peer_data_capacity,
+                                          ReadCounter read_counter) {
+  const std::string& path = context.node.store_path;
+  auto file = StoreFile::open(context, std::move(read_counter));
+  const bool is_new = !file && file.error().code == ErrorCode::not_found;
+  if (is_new) {
+    file =
+        create_store_file(context, parameters).and_then([&] { return StoreFile::open(context); });
+  }
+  if (!file) {
+    co_return forward_error(file);
+  }
+  const Result<bool> is_damaged =
+      is_new ? Result<bool>(false) : co_await check_may_overwrite(**file, parameters, mode);
+  if (!is_damaged) {
+    co_return forward_error(is_damaged);
+  }
+  if (const Status status = (*file)->get_file().check_alignment(); !status) {
+    co_return forward_error(status);
+  }
+  // An empty file gets the configured size, and so does a store that was truncated.
+  const bool has_own_size = !*is_damaged && (*file)->get_size() != 0;
+  const Result<StoreLayout> layout =
+      (*file)
+          ->get_file()
+          .reserve_space(has_own_size ? 0 : context.node.settings.target.store_size)
+          .and_then([&] {
+            return make_layout(path, (*file)->get_size(), parameters, peer_data_capacity);
+          });
+  co_return layout.map([&](const StoreLayout& value) {
+    return PreparedStore{std::move(*file), value};
+  });
+}
+
 // The segments of an earlier layout may have covered the space around the roots and after the last
 // segment, where a tenant's data would be misidentified as a foreign signature.
 Task<Status> erase_unused_space(StoreFile& file, StoreLayout layout) {
@@ -110,47 +150,44 @@ uint32_t StoreParameters::get_group_count() const {
   return shard_groups.empty() ? 0 : std::ranges::max(shard_groups) + 1;
 }
 
-Task<Status> format_store(NodeContext context, StoreParameters parameters, FormatMode mode,
-                          uint64_t peer_data_capacity, uint64_t checksum_key) {
-  const std::string& path = context.node.store_path;
-  auto file = StoreFile::open(context);
-  const bool is_new = !file && file.error().code == ErrorCode::not_found;
-  if (is_new) {
-    file =
-        create_store_file(context, parameters).and_then([&] { return StoreFile::open(context); });
-  }
+Task<Status> prepare_blank_store(NodeContext context, StoreParameters parameters) {
+  const auto prepared =
+      co_await prepare_store(context, parameters, FormatMode::preserve_data, 0, {});
+  co_return prepared.map([](const PreparedStore&) {});
+}
+
+Task<Status> begin_format(NodeContext context, StoreParameters parameters) {
+  const auto file = StoreFile::open(context);
   if (!file) {
     co_return forward_error(file);
   }
-  const Result<bool> is_damaged =
-      is_new ? Result<bool>(false) : co_await check_may_overwrite(**file, parameters, mode);
-  if (!is_damaged) {
-    co_return forward_error(is_damaged);
-  }
-  if (const Status status = (*file)->get_file().check_alignment(); !status) {
-    co_return status;
-  }
-  // An empty file gets the configured size, and so does a store that was truncated.
-  const bool has_own_size = !*is_damaged && (*file)->get_size() != 0;
   const Result<StoreLayout> layout =
-      (*file)
-          ->get_file()
-          .reserve_space(has_own_size ? 0 : context.node.settings.target.store_size)
-          .and_then([&] {
-            return make_layout(path, (*file)->get_size(), parameters, peer_data_capacity);
-          });
+      make_layout(context.node.store_path, (*file)->get_size(), parameters);
   if (!layout) {
     co_return forward_error(layout);
   }
+  const Superblock incomplete{std::move(parameters), incomplete_format_nonce, *layout};
+  co_return co_await repair_superblock(**file, incomplete);
+}
+
+Task<Status> format_store(NodeContext context, StoreParameters parameters, FormatMode mode,
+                          uint64_t peer_data_capacity, uint64_t checksum_key,
+                          ReadCounter read_counter) {
+  const auto prepared = co_await prepare_store(context, parameters, mode, peer_data_capacity,
+                                               std::move(read_counter));
+  if (!prepared) {
+    co_return forward_error(prepared);
+  }
+  const auto& [file, layout] = *prepared;
   if (mode == FormatMode::reinitialize) {
     increment_counter<"store.reinitialized">();
-    if (const Status status = co_await erase_unused_space(**file, *layout); !status) {
+    if (const Status status = co_await erase_unused_space(*file, layout); !status) {
       co_return status;
     }
   }
   const StoreNonce nonce{std::max<uint64_t>(context.loop.get_random(), 1)};
   const StoreIdentity identity{derive_store_id(nonce), checksum_key};
-  co_return co_await write_empty_store(**file, {std::move(parameters), nonce, *layout, identity});
+  co_return co_await write_empty_store(*file, {std::move(parameters), nonce, layout, identity});
 }
 
 }  // namespace fencevol

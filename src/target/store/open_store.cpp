@@ -38,9 +38,10 @@ class GroupedStore final : public Store {
     Status status = co_await run_on_groups([&](uint32_t group, Callback<Status> done) {
       groups_[group] =
           std::make_shared<ShardGroup>(context_.with_loop(*loops_[group]), shared_, group);
-      groups_[group]->recover(std::move(log_segments[group]),
-                              {make_group_query(group), options_.accepts_data_loss},
-                              std::move(done));
+      groups_[group]->recover(
+          std::move(log_segments[group]),
+          {make_group_query(group), options_.accepts_data_loss, options_.read_counter},
+          std::move(done));
     });
     // Until here, the release that wrote the store can still open it. No segment may be used while
     // a copy of the superblock lacks it.
@@ -292,7 +293,7 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
                                                 std::vector<EventLoop*> group_loops,
                                                 StoreRecoveryOptions options) {
   const std::string& path = context.node.store_path;
-  auto file = StoreFile::open(context);
+  auto file = StoreFile::open(context, options.read_counter);
   if (!file) {
     co_return forward_error(file);
   }

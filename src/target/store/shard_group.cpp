@@ -50,7 +50,7 @@ void ShardGroup::start(Callback<Status> done) {
 }
 
 Task<Status> ShardGroup::run_recovery(LogSegments log_segments, StoreRecoveryOptions options) {
-  auto file = StoreFile::open(node_);
+  auto file = StoreFile::open(node_, options.read_counter);
   if (!file) {
     co_return forward_error(file);
   }

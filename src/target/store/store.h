@@ -1,6 +1,7 @@
 // A target's store: one file or block device, context.node.store_path, that all its shards share.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -101,12 +102,16 @@ struct KnownPositions {
 
 using DurablePositionQuery = std::function<void(Callback<KnownPositions> done)>;
 
+// The reads that a recovery or a format has completed, on any thread.
+using ReadCounter = std::shared_ptr<std::atomic<uint64_t>>;
+
 struct StoreRecoveryOptions {
   // A damaged or unreadable end of a log looks like a torn or an absent batch. Only then is this
   // called, on context.loop, to tell them apart (I17). Without it no position is known.
   DurablePositionQuery query_positions;
   // Ends a log before a batch that cannot be recovered, instead of failing. See LogEnd::salvaged.
   bool accepts_data_loss = false;
+  ReadCounter read_counter;  // Optional.
 };
 
 inline constexpr uint64_t min_store_size = 4 * mebibyte;
@@ -117,7 +122,16 @@ inline constexpr uint64_t max_store_size = 16 * tebibyte;  // The rest of a larg
 // Creates the file with context.node.settings.target.store_size bytes if the path does not exist.
 // Its layout has at least `peer_data_capacity` if that is possible with its size.
 Task<Status> format_store(NodeContext context, StoreParameters parameters, FormatMode mode,
-                          uint64_t peer_data_capacity = 0, uint64_t checksum_key = 0);
+                          uint64_t peer_data_capacity = 0, uint64_t checksum_key = 0,
+                          ReadCounter read_counter = {});
+
+// Does all that can refuse a format with FormatMode::preserve_data, and writes nothing: it reads
+// the whole store, and reserves its space.
+Task<Status> prepare_blank_store(NodeContext context, StoreParameters parameters);
+
+// Gives a store that has just passed prepare_blank_store() its owner, so that format_store() does
+// not read it again.
+Task<Status> begin_format(NodeContext context, StoreParameters parameters);
 
 // Makes a store that is not open use `size` bytes, and returns the size that it then uses. Calls
 // `extend_file` first if the file is smaller. Without `size`, the store uses as much of its file or

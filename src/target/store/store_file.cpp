@@ -28,12 +28,13 @@ struct StoreFile::PendingRead {
   size_t request_count = 0;
 };
 
-Result<std::unique_ptr<StoreFile>> StoreFile::open(const NodeContext& context) {
+Result<std::unique_ptr<StoreFile>> StoreFile::open(const NodeContext& context,
+                                                   ReadCounter read_counter) {
   auto file = context.loop.open_file(context.node.store_path);
   if (!file) {
     return forward_error(file);
   }
-  return std::make_unique<StoreFile>(context, std::move(*file));
+  return std::make_unique<StoreFile>(context, std::move(*file), std::move(read_counter));
 }
 
 void StoreFile::enable_zero_pattern(StoreNonce nonce, const StoreLayout& layout) {
@@ -87,6 +88,9 @@ void StoreFile::read_range(Location location, MutableByteView output,
     --active_read_count_;
     read_progress_time_ = context_.loop.get_time();
     last_read_location_ = location;
+    if (status && read_counter_) {
+      read_counter_->fetch_add(1, std::memory_order_relaxed);
+    }
     if (!status && output.size() > block_size) {
       // Bisection finds the unreadable blocks, and keeps the others.
       const size_t half_count = output.size() / block_size / 2;

@@ -9,6 +9,7 @@
 #include "runtime/loop/task.h"
 #include "runtime/node_context.h"
 #include "target/store/read_totals.h"
+#include "target/store/store.h"
 #include "target/store/zero_pattern.h"
 
 namespace fencevol {
@@ -54,9 +55,10 @@ struct TransferResult {
 
 class StoreFile {
  public:
-  static Result<std::unique_ptr<StoreFile>> open(const NodeContext& context);
-  StoreFile(const NodeContext& context, std::unique_ptr<File> file)
-      : context_(context), file_(std::move(file)) {}
+  static Result<std::unique_ptr<StoreFile>> open(const NodeContext& context,
+                                                 ReadCounter read_counter = {});
+  StoreFile(const NodeContext& context, std::unique_ptr<File> file, ReadCounter read_counter = {})
+      : context_(context), file_(std::move(file)), read_counter_(std::move(read_counter)) {}
 
   // From now on, reads and writes of the segments of `layout` apply the ZeroPattern of `nonce`.
   void enable_zero_pattern(StoreNonce nonce, const StoreLayout& layout);
@@ -68,6 +70,7 @@ class StoreFile {
     return !zero_pattern_ || !zero_pattern_->has_exchanged_sector(blocks);
   }
 
+  const NodeContext& get_context() const { return context_; }
   File& get_file() const { return *file_; }
   const std::string& get_path() const { return context_.node.store_path; }
   uint64_t get_size() const { return file_->get_size(); }
@@ -118,6 +121,7 @@ class StoreFile {
 
   NodeContext context_;
   std::unique_ptr<File> file_;
+  const ReadCounter read_counter_;
   std::optional<ZeroPattern> zero_pattern_;
   Location first_segment_location_ = 0;
   bool writes_zeros_ = false;

@@ -22,6 +22,18 @@ uint32_t get_root_spacing(const StoreLayout& layout) {
          (layout.group_count * root_copy_count);
 }
 
+// The layouts of stores that have grown to `store_size`, by descending initial size.
+std::vector<StoreLayout> list_grown_layouts(uint64_t store_size, uint32_t group_count) {
+  std::vector<StoreLayout> layouts;
+  for (uint64_t initial_size = store_size; initial_size >= min_store_size; initial_size /= 2) {
+    StoreLayout& layout =
+        layouts.emplace_back(StoreLayout::make_for_size(initial_size, group_count));
+    layout.segment_count = std::min<uint64_t>(store_size / block_size / layout.segment_block_count,
+                                              layout.get_max_segment_count());
+  }
+  return layouts;
+}
+
 }  // namespace
 
 StoreLayout StoreLayout::make_for_size(uint64_t store_size, uint32_t group_count) {
@@ -37,15 +49,20 @@ StoreLayout StoreLayout::make_for_size(uint64_t store_size, uint32_t group_count
 
 StoreLayout StoreLayout::make_for_capacity(uint64_t store_size, uint32_t group_count,
                                            uint64_t data_capacity) {
-  for (uint64_t initial_size = store_size; initial_size >= min_store_size; initial_size /= 2) {
-    StoreLayout layout = make_for_size(initial_size, group_count);
-    layout.segment_count = std::min<uint64_t>(store_size / block_size / layout.segment_block_count,
-                                              layout.get_max_segment_count());
+  for (const StoreLayout& layout : list_grown_layouts(store_size, group_count)) {
     if (layout.get_data_capacity() >= data_capacity) {
       return layout;
     }
   }
   return make_for_size(store_size, group_count);
+}
+
+uint64_t StoreLayout::find_max_data_capacity(uint64_t store_size, uint32_t group_count) {
+  uint64_t capacity = 0;
+  for (const StoreLayout& layout : list_grown_layouts(store_size, group_count)) {
+    capacity = std::max(capacity, layout.get_data_capacity());
+  }
+  return capacity;
 }
 
 uint32_t StoreLayout::get_root_block_count() const {

@@ -48,6 +48,8 @@ struct StoreLayout {
   // grown to `store_size` has enough. Growth keeps the segment size, and reserves count segments.
   static StoreLayout make_for_capacity(uint64_t store_size, uint32_t group_count,
                                        uint64_t data_capacity);
+  // The highest `data_capacity` that make_for_capacity() can provide.
+  static uint64_t find_max_data_capacity(uint64_t store_size, uint32_t group_count);
 
   SegmentIndex get_segment(Location location) const {
     return location >> std::countr_zero(segment_block_count);

@@ -5,6 +5,7 @@
 #include "runtime/loop/concurrency.h"
 #include "target/store/checkpoint/checkpoint_format.h"
 #include "target/store/checksummed_value.h"
+#include "target/store/erasure_mark.h"
 
 namespace fencevol {
 namespace {
@@ -86,6 +87,10 @@ Task<tl::unexpected<Error>> classify_content(StoreFile& file, StoreOwner owner) 
   if (is_owner_recognizable(prefix.first(root_offset), owner)) {
     co_return make_error(ErrorCode::corruption, "store {} has no intact superblock, {}", path,
                          describe_read(prefix.first(root_offset)));
+  }
+  if (root_offset != 0 && check_zeros(file, 0, prefix.first(root_offset)) &&
+      has_erasure_mark(file.get_context())) {
+    co_return make_error(ErrorCode::corruption, "store {} was erased while it was open", path);
   }
   if (decode<CheckpointRoot>(get_checksummed_payload(prefix.subspan(root_offset)))) {
     co_return make_error(ErrorCode::unavailable,

@@ -60,6 +60,18 @@ class RepeatedResets : public Scenario {
     }
   }
 
+  // Target 1 becomes the primary of the disk's data, and target 0 is that of the metadata. The
+  // shard follows from the creator's id, which depends on the order in which the hosts have joined.
+  void create_disk_on_second_target() {
+    size_t creator = 0;
+    while (get_host_id(creator) != 0) {
+      ++creator;
+    }
+    for (size_t count = creator == 0 ? 1 : 2; count > 0; --count) {
+      disk = simulator.run_task(cluster.create_disk(creator, gibibyte, 10s));
+    }
+  }
+
   // Returns a first write of host 1, which needs a map lock on the metadata shard. Host 0 has
   // pinned that lock for a large read on a data shard.
   PendingRequest start_write_behind_map_lock() {
@@ -104,15 +116,14 @@ TEST_F(RepeatedResets, HolderIsFencedAndItsWaiterServed) {
 }
 
 TEST_F(RepeatedResets, HolderIsFencedForAWaiterOnAnotherTarget) {
-  // Target 1 is the primary of the second disk's data, and target 0 that of the metadata.
-  disk = simulator.run_task(cluster.create_disk(0, gibibyte, 10s));
+  create_disk_on_second_target();
   reset_targets = {&get_target(1)};
   expect_map_lock_holder_fenced_after(15s);
 }
 
 // The reclaims on the metadata shard count as progress for another stall_timeout.
 TEST_F(RepeatedResets, HolderIsFencedForAWaiterOnAnotherShardThatIsResetToo) {
-  disk = simulator.run_task(cluster.create_disk(0, gibibyte, 10s));
+  create_disk_on_second_target();
   rarely_reset_target = &get_target(0);
   expect_map_lock_holder_fenced_after(30s);
 }

@@ -295,7 +295,7 @@ TEST(StoreReplacement, NeedsNoOperatorAfterAStoreInUseIsZeroed) {
   ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_process(1).is_alive(); }));
   cluster.set_writing(false);
   cluster.start_target(1);
-  expect_bug("K560", !cluster.wait_until_healthy(), "the target's last writes prevent the format");
+  EXPECT_TRUE(cluster.wait_until_healthy());
 }
 
 TEST(StoreReplacement, NeedsNoConnectionToThePeer) {

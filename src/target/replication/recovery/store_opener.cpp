@@ -44,6 +44,7 @@ StoreOpener::StoreOpener(const NodeContext& context, TargetMember& member)
     : context_(context),
       member_(member),
       link_(context),
+      copy_detector_(context),
       retry_timer_(context.loop.create_timer([this] { is_attempt_due_.notify_all(); })) {
   member_.subscribe_without_store(context_.loop, [this](ViewPointer view) {
     if (!std::exchange(view_, std::move(view))) {
@@ -63,6 +64,7 @@ void StoreOpener::request_attempt() {
 }
 
 Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
+  report_opening(StoreState::unavailable);
   while (true) {
     const TimePoint start_time = context_.loop.get_time();
     is_attempt_requested_ = false;
@@ -75,6 +77,7 @@ Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
     if (!is_final) {
       first_failure_time_ = first_failure_time_.value_or(start_time);
       report_failure(store.error());
+      copy_detector_.record_failed_attempt(fault_ == Fault::blank);
       const bool is_format_due = is_replaceable() && !may_be_misread(start_time);
       if (is_format_due) {
         co_await confirm_serving_peers();
@@ -101,6 +104,7 @@ Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
       }
     }
     if (is_final) {
+      stall_watch_.reset();
       absent_replicas_.clear();
       co_return store;
     }
@@ -139,7 +143,11 @@ Task<Status> StoreOpener::load_parameters(bool accepts_data_loss) {
   Result<StoreParameters> parameters = co_await read_store_parameters(context_);
   if (!parameters && accepts_data_loss && !is_fatal(parameters.error().code) &&
       parameters.error().code != ErrorCode::not_found) {
-    const Status status = co_await restore_superblock(context_, make_own_parameters());
+    Status status = copy_detector_.check_copy_is_complete();
+    if (status) {
+      status = co_await restore_superblock(context_, make_own_parameters());
+      copy_detector_.forget_attempts();
+    }
     parameters = status ? co_await read_store_parameters(context_) : forward_error(status);
   }
   co_return parameters.map([this](const StoreParameters& value) { parameters_ = value; });
@@ -153,8 +161,13 @@ Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data
   while (!is_accepted_ && !is_forced_) {
     co_await membership_changed_.wait();
   }
+  if (const Status status = copy_detector_.check_copy_is_complete(); !status) {
+    co_return forward_error(status);
+  }
   if (fault_ == Fault::blank) {
-    report_fault(Fault::unavailable, "it is being opened", "wait until its log is replayed");
+    fault_ = Fault::unavailable;
+    absent_replicas_.clear();
+    report_opening(StoreState::unavailable);
   }
   // Without a spare CPU, a thread that polls delays the one that would end its wait.
   const Duration poll_time = parameters_.get_group_count() < context_.runtime.get_cpu_count()
@@ -175,7 +188,7 @@ Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data
     tasks_.spawn(find_durable_positions(), std::move(done));
   };
   co_return co_await open_store(context_, member_.get_target_id(), std::move(loops),
-                                {query_positions, accepts_data_loss});
+                                {query_positions, accepts_data_loss, read_counter_});
 }
 
 // A marker is written before its position is acknowledged, but another machine may have used the
@@ -273,6 +286,8 @@ void StoreOpener::report_failure(const Error& cause) {
                  "opened a store that is no old copy, stop this target, move this store aside, and "
                  "start it. If neither target opens its store, keep both, and force one. Otherwise "
                  "put its current disk back, or force this target first");
+  } else if (cause.code == ErrorCode::outdated) {
+    report_fault(Fault::unavailable, cause.message, "it is left unchanged");
   } else if (cause.code != ErrorCode::not_found) {
     report_fault(Fault::unavailable, cause.message, "correct that, and the target opens it");
   } else {
@@ -314,6 +329,7 @@ void StoreOpener::report_missing_store(const Error& cause) {
 }
 
 void StoreOpener::report_fault(Fault fault, const std::string& cause, std::string_view remedy) {
+  stall_watch_.reset();
   if (std::exchange(fault_, fault) != fault) {
     absent_replicas_.clear();
   }
@@ -330,6 +346,33 @@ void StoreOpener::report_fault(Fault fault, const std::string& cause, std::strin
       {.state = fault == Fault::blank ? StoreState::blank : StoreState::unavailable,
        .problem = problem,
        .has_deleted_store = !deleted_paths.empty()});
+}
+
+// No spare replaces a target that reports no problem, so a stall must become one.
+void StoreOpener::report_opening(StoreState state) {
+  member_.set_store_report(
+      {.state = state, .has_deleted_store = !link_.list_deleted_stores().empty()});
+  stall_watch_.emplace().spawn(report_stalled_opening(state));
+}
+
+Task<> StoreOpener::report_stalled_opening(StoreState state) {
+  const Duration timeout = std::max(min_reported_disk_stall, context_.node.settings.spare_delay);
+  bool is_stalled = false;
+  while (true) {
+    const uint64_t read_count = *read_counter_;
+    const bool had_view = view_ != nullptr;  // The recovery can wait for one.
+    co_await sleep_for(context_.loop, is_stalled ? min_retry_delay : timeout);
+    if (is_stalled != (had_view && *read_counter_ == read_count)) {
+      is_stalled = !is_stalled;
+      member_.set_store_report(
+          {.state = state,
+           .problem = is_stalled ? fmt::format("no usable store (its opening has read nothing for "
+                                               "{} s); check its disk",
+                                               timeout / 1s)
+                                 : "",
+           .has_deleted_store = !link_.list_deleted_stores().empty()});
+    }
+  }
 }
 
 Status StoreOpener::start_absent_replicas() {
@@ -389,10 +432,12 @@ Task<StoreOpener::OpenResult> StoreOpener::replace_store(Error cause) {
   if (lacks_space_beside_deleted_stores_) {
     link_.remove_deleted_stores();
   }
+  report_opening(fault_ == Fault::blank ? StoreState::blank : StoreState::unavailable);
   const Status status = co_await format_store(
       context_, make_own_parameters(),
       fault_ == Fault::damaged ? FormatMode::reinitialize : FormatMode::preserve_data,
-      peer_data_capacity, view_->checksum_key);
+      peer_data_capacity, view_->checksum_key, read_counter_);
+  copy_detector_.forget_attempts();
   if (!status) {
     co_return forward_error(status);
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "target/replication/recovery/absent_replica.h"
+#include "target/replication/recovery/copy_detector.h"
 #include "target/replication/recovery/store_link.h"
 #include "target/store/store.h"
 
@@ -53,13 +54,16 @@ class StoreOpener {
   bool is_reset_ordered() const;
   bool may_be_misread(TimePoint attempt_time) const;
   void request_attempt();
+  void report_opening(StoreState state);
+  Task<> report_stalled_opening(StoreState state);
 
   NodeContext context_;
   TargetMember& member_;
   StoreLink link_;
+  CopyDetector copy_detector_;
   bool lacks_space_beside_deleted_stores_ = false;
   ViewPointer view_;              // Null until the monitors answer.
-  bool is_accepted_ = false;      // By any monitor.
+  bool is_accepted_ = false;      // By a majority of the monitors.
   bool is_forced_ = false;        // salvage_store() has been called.
   Condition membership_changed_;  // One of the three members above has changed.
   StoreParameters parameters_;
@@ -74,6 +78,8 @@ class StoreOpener {
   Condition is_attempt_due_;
   bool is_attempt_requested_ = false;
   std::unique_ptr<Timer> retry_timer_;
+  const ReadCounter read_counter_ = std::make_shared<std::atomic<uint64_t>>();
+  std::optional<TaskScope> stall_watch_;  // While the report says that the store is being opened.
   TaskScope tasks_;
 };
 

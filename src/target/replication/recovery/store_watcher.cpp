@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "target/store/erasure_mark.h"
 
 namespace fencevol {
 namespace {
@@ -34,6 +35,7 @@ StoreWatcher::StoreWatcher(const NodeContext& context, TargetMember& member, Sto
   report_.proposed_checksum_key =
       identity.checksum_key != 0 ? identity.checksum_key : context.loop.get_random();
   link_.create_link();
+  is_marked_as_erased_ = has_erasure_mark(context);
   member_.set_store_report(report_);
   member_.subscribe(context_.loop, [this](ViewPointer view) {
     view_ = std::move(view);
@@ -59,8 +61,25 @@ Status StoreWatcher::check_store() {
   if (std::exchange(report_.state, state) != state) {
     log_warning("{}", status ? "its store is at its path again" : report_.problem);
   }
+  update_erasure_mark();
   member_.set_store_report(report_);
   return status;
+}
+
+// The mark of a store that has been replaced at its path would describe another file.
+void StoreWatcher::update_erasure_mark() {
+  if (std::exchange(is_marked_as_erased_, report_.is_overwritten) == report_.is_overwritten) {
+    return;
+  }
+  const Result<FileAttributes> file = context_.runtime.inspect_file(context_.node.store_path);
+  if (!file || file->device_id != report_.registration.device_id) {
+    return;
+  }
+  const Status status =
+      report_.is_overwritten ? create_erasure_mark(context_) : remove_erasure_mark(context_);
+  if (!status) {
+    log_warning("cannot record whether the store is erased: {}", status.error().message);
+  }
 }
 
 Status StoreWatcher::check_may_stop() {

@@ -24,6 +24,7 @@ class StoreWatcher {
   Status check_may_stop();
 
  private:
+  void update_erasure_mark();
   void on_timer();
   void adopt_checksum_key();
   void update_read_error_count();
@@ -32,6 +33,7 @@ class StoreWatcher {
   TargetMember& member_;
   Store& store_;
   StoreLink link_;
+  bool is_marked_as_erased_ = false;
   bool has_been_current_ = false;
   bool is_adopting_key_ = false;
   StoreReport report_;

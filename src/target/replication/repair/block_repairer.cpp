@@ -43,6 +43,20 @@ Task<BlockMask> find_corrupt_blocks(ShardStore& store, BlockSet blocks) {
   });
 }
 
+void BlockRepairer::add_damage_observer(std::weak_ptr<void> lifetime,
+                                        Callback<const BlockSet&> observer) {
+  std::erase_if(damage_observers_, [](const auto& entry) { return entry.first.expired(); });
+  damage_observers_.emplace_back(std::move(lifetime), std::move(observer));
+}
+
+void BlockRepairer::report_damage(const BlockSet& blocks) {
+  for (auto& [lifetime, observer] : damage_observers_) {
+    if (!lifetime.expired()) {
+      observer(blocks);
+    }
+  }
+}
+
 Task<> BlockRepairer::read_missing_blocks(std::shared_ptr<Recovered> recovered) {
   co_await await_callback([&](auto done) {
     core_.store.read(recovered->missing, [recovered, done](const StoreReadResult& result) {

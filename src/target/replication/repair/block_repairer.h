@@ -45,6 +45,7 @@ class BlockRepairer {
                        if (result.corrupt.is_empty()) {
                          done(RepairedRead{result.blocks});
                        } else {
+                         report_damage({blocks.extent, result.corrupt - result.lost});
                          tasks_.spawn(repair_and_read(blocks, std::move(done)));
                        }
                      });
@@ -52,6 +53,9 @@ class BlockRepairer {
 
   // Reads again the blocks whose repair has failed, and returns those that still cannot be read.
   Task<std::vector<BlockSet>> list_unreadable_blocks();
+  // Until `lifetime` expires, `observer` gets the blocks that a read finds corrupt or unreadable,
+  // except those that are recorded as lost.
+  void add_damage_observer(std::weak_ptr<void> lifetime, Callback<const BlockSet&> observer);
 
  private:
   // The blocks of one read that have been obtained so far.
@@ -63,6 +67,7 @@ class BlockRepairer {
     std::map<uint32_t, Bytes> blocks;  // By offset in the extent.
   };
 
+  void report_damage(const BlockSet& blocks);
   Task<> repair_and_read(BlockSet blocks, Callback<const RepairedRead&> done);
   Task<> read_missing_blocks(std::shared_ptr<Recovered> recovered);
   // Returns false if the answer of an in-sync peer is still outstanding.
@@ -74,6 +79,7 @@ class BlockRepairer {
 
   ReplicaCore& core_;
   std::map<ExtentIndex, BlockMask> failed_blocks_;
+  std::vector<std::pair<std::weak_ptr<void>, Callback<const BlockSet&>>> damage_observers_;
   size_t active_repair_count_ = 0;
   TimePoint next_unavailable_event_time_;
   Condition repair_finished_;

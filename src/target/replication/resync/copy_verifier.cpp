@@ -6,6 +6,7 @@ namespace fencevol {
 namespace {
 
 constexpr size_t extent_concurrency = 4;
+constexpr Duration min_pass_interval = 10s;
 
 // Returns the blocks that must be read again.
 using BlockVerifier = Function<Task<BlockMask>(BlockSet)>;
@@ -71,19 +72,23 @@ Task<BlockMask> verify_blocks_without_peer(ReplicaCore& core, BlockSet blocks) {
   co_return corrupt;
 }
 
-// Updates the entry of `blocks.extent` in `unverified`, unless it has been removed.
+// Removes the blocks that pass from `unverified`, which can change during the read.
 Task<Status> verify_extent(BlockVerifier& verifier, BlockSet blocks, UnverifiedBlocks& unverified) {
   if (!unverified.contains(blocks.extent)) {
     co_return {};
   }
   const BlockMask remaining = co_await verifier(blocks);
-  if (unverified.erase(blocks.extent) != 0 && !remaining.is_empty()) {
-    unverified[blocks.extent] = remaining;
+  if (const auto entry = unverified.find(blocks.extent); entry != unverified.end()) {
+    entry->second -= blocks.mask - remaining;
+    if (entry->second.is_empty()) {
+      unverified.erase(entry);
+    }
   }
   co_return {};
 }
 
-Task<> verify_extents(ReplicaCore& core, BlockVerifier verifier, UnverifiedBlocks& unverified) {
+// Returns the blocks that must be read again.
+Task<UnverifiedBlocks> verify_every_extent(ReplicaCore& core, BlockVerifier& verifier) {
   UnverifiedBlocks failed;
   for (std::optional<ExtentIndex> start = 0; start;) {
     const ChangedExtents part = core.store.scan_changed_extents(0, *start);
@@ -96,31 +101,73 @@ Task<> verify_extents(ReplicaCore& core, BlockVerifier verifier, UnverifiedBlock
     start = part.next;
     co_await sleep_for(core.context.loop, 1us);
   }
-  unverified = std::move(failed);
-  while (!unverified.empty()) {
-    const std::vector<UnverifiedBlocks::value_type> extents(unverified.begin(), unverified.end());
-    const auto verify = [&](uint64_t index) {
-      const auto& [extent, mask] = extents[index];
-      return verify_extent(verifier, {extent, mask}, unverified);
-    };
-    static_cast<void>(co_await for_each_index(extents.size(), extent_concurrency, verify));
-  }
+  co_return failed;
+}
+
+Task<> verify_again(BlockVerifier& verifier, UnverifiedBlocks& unverified) {
+  const std::vector<UnverifiedBlocks::value_type> extents(unverified.begin(), unverified.end());
+  const auto verify = [&](uint64_t index) {
+    const auto& [extent, mask] = extents[index];
+    return verify_extent(verifier, {extent, mask}, unverified);
+  };
+  static_cast<void>(co_await for_each_index(extents.size(), extent_concurrency, verify));
 }
 
 }  // namespace
 
 Task<> verify_common_blocks(ReplicaCore& core, BlockRepairer& repairer, Lsn common_lsn,
                             UnverifiedBlocks& unverified) {
-  const auto verifier = [&core, &repairer, common_lsn](BlockSet blocks) {
+  BlockVerifier verifier = [&core, &repairer, common_lsn](BlockSet blocks) {
     return verify_blocks(core, repairer, blocks, common_lsn);
   };
-  return verify_extents(core, verifier, unverified);
+  unverified = co_await verify_every_extent(core, verifier);
+  while (!unverified.empty()) {
+    co_await verify_again(verifier, unverified);
+  }
 }
 
-Task<> verify_all_blocks(ReplicaCore& core, UnverifiedBlocks& unverified) {
-  return verify_extents(
-      core, [&core](BlockSet blocks) { return verify_blocks_without_peer(core, blocks); },
-      unverified);
+SoleCopyVerifier::SoleCopyVerifier(ReplicaCore& core, BlockRepairer& repairer) : core_(core) {
+  repairer.add_damage_observer(lifetime_.get_observer(),
+                               [this](const BlockSet& blocks) { add_unverified_blocks(blocks); });
+  tasks_.spawn(verify_repeatedly());
+}
+
+UnverifiedBlocks SoleCopyVerifier::abandon_blocks() {
+  for (const auto& [extent, mask] : unverified_) {
+    abandoned_[extent] |= mask;
+  }
+  return std::exchange(unverified_, {});
+}
+
+void SoleCopyVerifier::add_unverified_blocks(const BlockSet& blocks) {
+  const auto abandoned = abandoned_.find(blocks.extent);
+  const BlockMask mask =
+      abandoned != abandoned_.end() ? blocks.mask - abandoned->second : blocks.mask;
+  if (!mask.is_empty()) {
+    unverified_[blocks.extent] |= mask;
+    core_.schedule_update();
+  }
+}
+
+// A later pass does not clear has_ended_pass_, or shards of different sizes might never be verified
+// at the same time.
+Task<> SoleCopyVerifier::verify_repeatedly() {
+  BlockVerifier verifier = [this](BlockSet blocks) {
+    return verify_blocks_without_peer(core_, blocks);
+  };
+  while (true) {
+    const TimePoint start_time = core_.get_time();
+    for (const auto& [extent, mask] : co_await verify_every_extent(core_, verifier)) {
+      add_unverified_blocks({extent, mask});
+    }
+    has_ended_pass_ = true;
+    const TimePoint next_pass_time =
+        core_.get_time() + std::max(min_pass_interval, core_.get_time() - start_time);
+    while (core_.get_time() < next_pass_time) {
+      co_await verify_again(verifier, unverified_);
+      co_await sleep_for(core_.context.loop, core_.timeouts.get_tick_interval());
+    }
+  }
 }
 
 }  // namespace fencevol

@@ -15,8 +15,29 @@ using UnverifiedBlocks = std::map<ExtentIndex, BlockMask>;
 Task<> verify_common_blocks(ReplicaCore& core, BlockRepairer& repairer, Lsn common_lsn,
                             UnverifiedBlocks& unverified);
 
-// The same for a peer that cannot open its store. Returns once every block is intact, recorded as
-// lost, or given up.
-Task<> verify_all_blocks(ReplicaCore& core, UnverifiedBlocks& unverified);
+// The same for a peer that cannot supply a block. It continues while the object exists, because a
+// block can be damaged after its verification: it adds the damage that other reads find, and
+// repeats its pass.
+class SoleCopyVerifier {
+ public:
+  SoleCopyVerifier(ReplicaCore& core, BlockRepairer& repairer);
+
+  // Whether a pass has ended, and every block is intact, recorded as lost, or given up.
+  bool is_verified() const { return has_ended_pass_ && unverified_.empty(); }
+  const UnverifiedBlocks& get_unverified_blocks() const { return unverified_; }
+  // Gives up, and returns, the unverified blocks.
+  UnverifiedBlocks abandon_blocks();
+
+ private:
+  Task<> verify_repeatedly();
+  void add_unverified_blocks(const BlockSet& blocks);
+
+  ReplicaCore& core_;
+  bool has_ended_pass_ = false;
+  UnverifiedBlocks unverified_;
+  UnverifiedBlocks abandoned_;
+  LifetimeToken lifetime_;
+  TaskScope tasks_;
+};
 
 }  // namespace fencevol

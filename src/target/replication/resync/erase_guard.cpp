@@ -9,17 +9,11 @@ namespace fencevol {
 void EraseGuard::update_format_verification(const ReplicaStatus& status, bool is_new_process,
                                             bool is_log_committed) {
   if (!status.has_damaged_store || is_new_process) {
-    format_verification_.reset();
+    format_verifier_.reset();
   }
-  if (status.has_damaged_store && is_log_committed && !format_verification_) {
-    format_verification_ = std::make_unique<Verification>();
-    format_verification_->tasks.spawn(verify_without_peer(*format_verification_));
+  if (status.has_damaged_store && is_log_committed && !format_verifier_) {
+    format_verifier_.emplace(core_, repairer_);
   }
-}
-
-Task<> EraseGuard::verify_without_peer(Verification& verification) {
-  co_await verify_all_blocks(core_, verification.unverified_blocks);
-  verification.is_complete = true;
 }
 
 bool EraseGuard::is_peer_closing_intact_store() const {
@@ -49,13 +43,13 @@ bool EraseGuard::may_exclude_drained_peer() const {
   return !is_peer_closing_intact_store() || is_complete(exit_verification_);
 }
 
+// The verification is the last step, so that it misses as little later damage as possible.
 void EraseGuard::update_replacement_verification() {
-  if (core_.view->get_target(peer_).replacement_state == ReplacementState::none) {
-    replacement_verification_.reset();
-  } else if (!replacement_verification_) {
+  if (core_.view->get_target(peer_).replacement_state != ReplacementState::due) {
+    replacement_verifier_.reset();
+  } else if (!replacement_verifier_) {
     increment_counter<"replication.verified_before_replacement">();
-    replacement_verification_ = std::make_unique<Verification>();
-    replacement_verification_->tasks.spawn(verify_without_peer(*replacement_verification_));
+    replacement_verifier_.emplace(core_, repairer_);
   }
 }
 
@@ -82,10 +76,11 @@ std::string EraseGuard::describe_wait() const {
   if (is_running(exit_verification_)) {
     return fmt::format("verifying its own copy before {} closes its lost store", name);
   }
-  if (is_running(format_verification_)) {
+  if (is_running(format_verifier_)) {
     std::string reason =
         fmt::format("verifying its own copy before the damaged store of {} is formatted", name);
-    if (const UnverifiedBlocks& blocks = format_verification_->unverified_blocks; !blocks.empty()) {
+    if (const UnverifiedBlocks& blocks = format_verifier_->get_unverified_blocks();
+        !blocks.empty()) {
       reason += fmt::format(
           ", which waits until extent {} is readable or overwritten; repair that target's disk, "
           "move its store aside, or give the blocks up with `fencevol check --repair "
@@ -105,9 +100,9 @@ std::string EraseGuard::describe_wait() const {
     }
     return reason;
   }
-  if (is_running(replacement_verification_)) {
+  if (is_running(replacement_verifier_)) {
     std::string reason = fmt::format("verifying its own copy before a spare replaces {}", name);
-    if (const UnverifiedBlocks& blocks = replacement_verification_->unverified_blocks;
+    if (const UnverifiedBlocks& blocks = replacement_verifier_->get_unverified_blocks();
         !blocks.empty()) {
       reason += fmt::format(
           ", which waits until extent {} is readable or overwritten; start that target, or give "
@@ -121,14 +116,18 @@ std::string EraseGuard::describe_wait() const {
 
 std::vector<BlockSet> EraseGuard::abandon_unreadable_blocks() {
   std::vector<BlockSet> blocks;
-  for (Verification* verification : {format_verification_.get(), full_copy_verification_.get(),
-                                     replacement_verification_.get()}) {
-    if (verification == nullptr) {
-      continue;
-    }
-    for (const auto& [extent, mask] : std::exchange(verification->unverified_blocks, {})) {
+  const auto add_blocks = [&blocks](const UnverifiedBlocks& abandoned) {
+    for (const auto& [extent, mask] : abandoned) {
       blocks.push_back({extent, mask});
     }
+  };
+  for (std::optional<SoleCopyVerifier>* verifier : {&format_verifier_, &replacement_verifier_}) {
+    if (*verifier) {
+      add_blocks((*verifier)->abandon_blocks());
+    }
+  }
+  if (full_copy_verification_) {
+    add_blocks(std::exchange(full_copy_verification_->unverified_blocks, {}));
   }
   return blocks;
 }

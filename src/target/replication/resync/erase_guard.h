@@ -14,8 +14,8 @@ class EraseGuard {
   // `is_new_process`: another process of the peer has sent the previous status.
   void update_format_verification(const ReplicaStatus& status, bool is_new_process,
                                   bool is_log_committed);
-  void cancel_format_verification() { format_verification_.reset(); }
-  bool may_format_store() const { return is_complete(format_verification_); }
+  void cancel_format_verification() { format_verifier_.reset(); }
+  bool may_format_store() const { return is_complete(format_verifier_); }
 
   // Called at each tick.
   void update_exit_verification();
@@ -23,9 +23,9 @@ class EraseGuard {
 
   // Called at each tick. A spare retires the peer's copy, which may have the only intact block.
   void update_replacement_verification();
-  bool may_replace_peer() const { return is_complete(replacement_verification_); }
+  bool may_replace_peer() const { return is_complete(replacement_verifier_); }
   bool is_preparing_resync() const {
-    return is_running(format_verification_) || is_running(full_copy_verification_);
+    return is_running(format_verifier_) || is_running(full_copy_verification_);
   }
 
   void start_full_copy_verification(Lsn common_lsn);
@@ -53,19 +53,24 @@ class EraseGuard {
   static bool is_complete(const VerificationPointer& verification) {
     return verification && verification->is_complete;
   }
+  static bool is_running(const std::optional<SoleCopyVerifier>& verifier) {
+    return verifier && !verifier->is_verified();
+  }
+  static bool is_complete(const std::optional<SoleCopyVerifier>& verifier) {
+    return verifier && verifier->is_verified();
+  }
 
   bool is_peer_closing_intact_store() const;
-  Task<> verify_without_peer(Verification& verification);
   Task<> verify_before_exit(Verification& verification);
   Task<> verify_before_full_copy(Verification& verification, Lsn common_lsn);
 
   ReplicaCore& core_;
   BlockRepairer& repairer_;
   const TargetId peer_;
-  VerificationPointer format_verification_;
+  std::optional<SoleCopyVerifier> format_verifier_;
   VerificationPointer exit_verification_;
   VerificationPointer full_copy_verification_;
-  VerificationPointer replacement_verification_;
+  std::optional<SoleCopyVerifier> replacement_verifier_;
 };
 
 }  // namespace fencevol

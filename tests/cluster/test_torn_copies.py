@@ -1,26 +1,22 @@
-"""One torn block costs intact data."""
+"""K33: a copy of a running target's store is of no instant, and counts as a damaged drive."""
 
+import errno
 import os
 import signal
 
 import nbd
+import pytest
 
-from clients import QemuClient, connect_handle
+from clients import connect_handle, open_disk
 from harness import wait_until
-from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
 from store_files import get_store_path, stop_second_target
+from test_damaged_log_end import BLOCK_SIZE
 from test_force import force_target
 
 
-def check_data_is_readable(host, disk, command):
-    with QemuClient(host, disk, reconnect_delay=0) as client:
-        report_bug_if(not client.run_request(command), f"`{command}` of intact data failed")
-
-
-@expect_bug("K33")
-def test_forced_copy_of_a_running_target_serves_a_torn_block(unstarted_cluster):
+def test_forced_copy_of_a_running_target_fails_only_the_torn_block(unstarted_cluster):
     cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1)
+    cluster.start_cluster()
     host, target, disk = cluster.hosts[0], cluster.targets[0], cluster.create_disk()
     stop_second_target(cluster)
     handle, block, pid = connect_handle(host, disk), os.urandom(BLOCK_SIZE), target.get_pid()
@@ -38,4 +34,9 @@ def test_forced_copy_of_a_running_target_serves_a_torn_block(unstarted_cluster):
     target.start_process()
     wait_until(lambda: "stale" in str(cluster.get_status()["health_details"]), "it is refused")
     force_target(cluster, target)
-    check_data_is_readable(host, disk, "read 0 4k")
+    cluster.wait_for_state(cluster.hosts[1], "active")
+    with open_disk(cluster.hosts[1], disk) as reader:
+        with pytest.raises(nbd.Error) as failure:
+            reader.pread(BLOCK_SIZE, 0)
+        assert failure.value.errnum == errno.EIO
+        assert reader.pread(BLOCK_SIZE, BLOCK_SIZE) == b"\x02" * BLOCK_SIZE
