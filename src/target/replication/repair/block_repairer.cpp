@@ -130,7 +130,10 @@ Task<std::vector<BlockSet>> BlockRepairer::list_unreadable_blocks() {
     });
     if (!missing.is_empty()) {
       unreadable_blocks.push_back({blocks.extent, missing});
-    } else if ((failed_blocks_[blocks.extent] -= blocks.mask).is_empty()) {
+      continue;
+    }
+    failed_blocks_[blocks.extent] -= blocks.mask;
+    if (failed_blocks_[blocks.extent].is_empty()) {
       failed_blocks_.erase(blocks.extent);
     }
   }
