@@ -322,10 +322,31 @@ def test_retype_survives_an_outage_of_cinder_after_the_pivot(cloud, local_server
     verify_retype(cloud, local_server, volume_id)
 
 
+def test_crash_of_nova_after_the_pivot_reverts_nothing(cloud, local_server):
+    server = local_server
+    with cloud.services.hold_detaches() as is_detach_held:
+        volume_id = start_retype(cloud, server)
+        wait_until(is_detach_held, "Nova detaches the old disk", OPERATION_TIMEOUT)
+        cloud.services.restart_compute_service(server.get_node_name())
+    number = server.wait_for_writes(volume_id)
+    server.run_action("reboot", type="HARD")
+    server.wait_for_writes(volume_id)
+    assert all(found == 0 or found >= number for [found] in server.list_reports("found", volume_id))
+    [entry] = list_tokens(cloud, server.get_node_name())
+    assert entry["disk"] != f"volume-{volume_id}"
+    server.run_action("migrate")
+    server.run_action("shelve", "SHELVED")
+    actions = cloud.call_nova("GET", f"{server.path}/os-instance-actions")["instanceActions"]
+    failed_actions = {action["action"] for action in actions if action["message"] == "Error"}
+    assert failed_actions >= {"migrate", "shelve"}
+
+
 def test_deletion_of_an_instance_survives_an_outage_of_the_host(cloud, guest_image):
     mapping = {"source_type": "blank", "destination_type": "volume", "volume_size": 1}
     mapping |= {"volume_type": "fencevol", "delete_on_termination": True}
-    server = Server(cloud, imageRef=guest_image, block_device_mapping_v2=[mapping])
+    root = {"source_type": "image", "destination_type": "local", "boot_index": 0}
+    mappings = [{**root, "uuid": guest_image}, mapping]
+    server = Server(cloud, imageRef=guest_image, block_device_mapping_v2=mappings)
     [entry] = list_tokens(cloud, server.get_node_name())
     volume_id = plug_volume(cloud, server)
     host = get_host(cloud, server)

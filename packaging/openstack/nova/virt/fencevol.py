@@ -13,7 +13,10 @@ from pathlib import Path
 from typing import Any
 
 from lxml import etree
+from nova.compute.task_states import SHELVING_OFFLOADING
+from nova.exception import InstanceFaultRollback, InstanceNotFound, InvalidBDM
 from nova.utils import spawn_n
+from nova.virt.driver import block_device_info_get_mapping
 from nova.virt.libvirt import config, driver
 from nova.virt.libvirt.volume import volume
 from oslo_concurrency import processutils
@@ -51,6 +54,13 @@ def format_disk(disk: Any, format_dom: Any = config.LibvirtConfigGuestDisk.forma
     # The guest pauses during a restart of the host process, until resume-guests resumes it.
     element.find("driver").attrib.update({"error_policy": "stop", "rerror_policy": "stop"})
     return element
+
+
+class UnrecordedSwap(InvalidBDM):  # type: ignore[misc]
+    msg_fmt = (
+        "Device %(device)s has been swapped to disk %(name)s, but Nova has recorded another "
+        "volume, so this action would revert its data. See 'Outages' in fencevol's OpenStack guide"
+    )
 
 
 class VolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
@@ -96,6 +106,50 @@ class FencevolDriver(driver.LibvirtDriver):  # type: ignore[misc]
             data = connection_info["data"]
             disk.source_name = f"/{data.get('hot_plug_token', instance.name)}/{data['name']}"
         return disk
+
+    def _check_recorded_volumes(self, instance: Any, block_device_info: Any) -> None:
+        """Refuses to revert a disk if nova-compute has crashed between a pivot and its record."""
+        try:
+            guest = self._host.get_guest(instance)
+        except InstanceNotFound:
+            return
+        recorded_names = {
+            mapping["mount_device"].rpartition("/")[2]: info["data"].get("name")
+            for mapping in block_device_info_get_mapping(block_device_info)
+            if (info := mapping["connection_info"])
+        }
+        for disk in guest.get_all_disks():
+            if disk.source_protocol == "nbd" and disk.target_dev in recorded_names:
+                name = disk.source_name.split("/", 2)[-1]
+                if name not in recorded_names.values():
+                    raise UnrecordedSwap(device=disk.target_dev, name=name)
+
+    def destroy(
+        self, context: Any, instance: Any, network_info: Any, block_device_info: Any = None,
+        *arguments: Any, **options: Any,
+    ) -> None:
+        if instance.task_state == SHELVING_OFFLOADING:
+            self._check_recorded_volumes(instance, block_device_info)
+        super().destroy(context, instance, network_info, block_device_info, *arguments, **options)
+
+    def migrate_disk_and_power_off(
+        self, context: Any, instance: Any, dest: str, flavor: Any, network_info: Any,
+        block_device_info: Any = None, *arguments: Any, **options: Any,
+    ) -> Any:
+        try:
+            self._check_recorded_volumes(instance, block_device_info)
+        except UnrecordedSwap as error:
+            raise InstanceFaultRollback(error) from error
+        return super().migrate_disk_and_power_off(
+            context, instance, dest, flavor, network_info, block_device_info, *arguments, **options
+        )
+
+    def _hard_reboot(
+        self, context: Any, instance: Any, network_info: Any, block_device_info: Any = None,
+        accel_info: Any = None,
+    ) -> None:
+        self._check_recorded_volumes(instance, block_device_info)
+        super()._hard_reboot(context, instance, network_info, block_device_info, accel_info)
 
     def _get_existing_domain_xml(self, instance: Any, *arguments: Any, **options: Any) -> str:
         xml = super()._get_existing_domain_xml(instance, *arguments, **options)
