@@ -5,6 +5,10 @@
 namespace fencevol {
 namespace {
 
+Task<> wait_for_signal(Condition& condition) {
+  co_await condition.wait();
+}
+
 // The disk "vm" is in pair 0.
 class NameSearch : public PairScenario {
  protected:
@@ -25,7 +29,7 @@ class NameSearch : public PairScenario {
   template <class Request>
   auto start_request(size_t host, Request request, std::optional<PairIndex> pair = {},
                      ProbeHandler on_probe = {}) {
-    const auto result = std::make_shared<std::optional<Result<typename Request::Response>>>();
+    auto result = std::make_shared<std::optional<Result<typename Request::Response>>>();
     tasks.spawn(send_request(host, std::move(request), pair, std::move(on_probe)),
                 [result](auto response) { *result = std::move(response); });
     return result;
@@ -108,7 +112,7 @@ TEST_F(NameSearch, CommandsThatWaitBehindAMoveFollowTheDisk) {
   for (const uint32_t destination : {1, 2}) {
     Condition may_continue;
     const auto resize = start_request(0, ResizeDiskRequest{"vm", 2 * mebibyte}, {},
-                                      [&]() -> Task<> { co_await may_continue.wait(); });
+                                      [&] { return wait_for_signal(may_continue); });
     simulator.run_for(100ms);
     const auto move = start_request(0, MoveDiskRequest{"vm", PairIndex{destination}});
     simulator.run_for(100ms);
@@ -131,7 +135,7 @@ TEST_F(NameSearch, CommandsThatWaitBehindAMoveFollowTheDisk) {
 TEST_F(NameSearch, TheSourceKeepsAMovedDiskUntilAStartedListHasScannedIt) {
   Condition has_other_pair_scanned;
   const auto disks = start_request(1, ListDisksRequest{}, PairIndex{0},
-                                   [&]() -> Task<> { co_await has_other_pair_scanned.wait(); });
+                                   [&] { return wait_for_signal(has_other_pair_scanned); });
   simulator.run_for(100ms);
   const auto move = start_request(0, MoveDiskRequest{"vm", PairIndex{1}});
   simulator.run_for(8s);
@@ -171,7 +175,7 @@ TEST_F(NameSearch, TheSourceIsKeptIfTheDestinationReturnsWithAnEarlierDiskOfItsN
   move_disk(1);
   Condition has_other_pair_scanned;  // The list delays the deletion of the source.
   start_request(0, ListDisksRequest{}, PairIndex{1},
-                [&]() -> Task<> { co_await has_other_pair_scanned.wait(); });
+                [&] { return wait_for_signal(has_other_pair_scanned); });
   simulator.run_for(100ms);
   start_request(0, MoveDiskRequest{"vm", PairIndex{0}});
   simulator.run_for(3s);
