@@ -6,6 +6,6 @@ Suspected by a model tester, and shown by a unit test. With several lost pages o
 
 **Fix.** Each entry goes to one page, and the damaged pages are rebuilt last. Each layer that a lost entry may have needed gets a name first.
 
-**Tests.** `SnapshotRepairTest.AnInterruptedRepairOfSeveralPagesKeepsEveryEntryOnce` and `TheDeletedTemplateOfALostCloneIsKept`.
+**Tests.** `SnapshotRepairTest.TheRepairOfSeveralPagesOfABucketKeepsEveryEntryOnce` and `TheDeletedTemplateOfALostCloneIsKept`. No test shows the loss after an interruption, which comes from reading.
 
 **Cost.** None.

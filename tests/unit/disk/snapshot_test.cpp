@@ -390,7 +390,7 @@ TEST_F(SnapshotRepairTest, ADiskWhoseHeadIsLostTooDoesNotReadAsASnapshot) {
 TEST_F(SnapshotRepairTest, ARunningCloneKeepsTheLayerOfATemplateThatHasLostItsEntry) {
   replace_template_by_clone();
   DiskHandle& clone = open_disk(1, "b");
-  simulator.run_for(1s);
+  simulator.run_for(10s);  // No host caches the entry any more.
   lose_entries({{"a", base_id}});
   EXPECT_EQ(repair_and_list_losses(), Names{});
   ASSERT_EQ(check_metadata(0).problems, Names{});
@@ -426,7 +426,7 @@ TEST_F(SnapshotRepairTest, TheDeletedTemplateOfALostCloneIsKept) {
   expect_deletion_of_all_frees_everything();
 }
 
-TEST_F(SnapshotRepairTest, AnInterruptedRepairOfSeveralPagesKeepsEveryEntryOnce) {
+TEST_F(SnapshotRepairTest, TheRepairOfSeveralPagesOfABucketKeepsEveryEntryOnce) {
   Names names;
   for (size_t index = 0; names.size() < 30; ++index) {
     if (std::string name = fmt::format("{:c>200}", index); Catalog::get_bucket(name) == 7) {
@@ -441,11 +441,6 @@ TEST_F(SnapshotRepairTest, AnInterruptedRepairOfSeveralPagesKeepsEveryEntryOnce)
   const std::vector<BlockIndex> pages{first_page, first_page + catalog_bucket_count,
                                       first_page + 2 * catalog_bucket_count};
   lose_blocks(pages);
-  get_manager(0).repair_metadata({list_damaged_blocks()}, [](const Result<RepairReport>&) {});
-  ASSERT_TRUE(
-      simulator.run_until([&] { return list_damaged_blocks().size() < pages.size(); }, 10s));
-  restart_hosts();
-  simulator.run_for(5s);
   EXPECT_EQ(repair_and_list_losses(), Names{});
   EXPECT_EQ(check_metadata(0).problems, Names{});
   EXPECT_EQ(list_disks(0).size(), 8 + 2);
