@@ -42,3 +42,5 @@ ordinary power cuts need `force`. A commit record that is written after the batc
 
 **Tests.** `EndMarkerTest.*`, and `test_erased_last_header_loses_nothing_with_a_blank_peer` and `test_flipped_bit_in_the_last_header_loses_nothing_with_an_old_peer`.
 `test_last_batch_with_two_bad_blocks_is_not_dropped` in `tests/known_bugs` shows the remainder. It writes random bytes, because zeros there are recognized since K450.
+
+An exact floor, and a wait if both targets have dropped a batch, were measured with [K926](K926-recent-copies-of-both-stores.md).

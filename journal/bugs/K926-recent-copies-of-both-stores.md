@@ -23,7 +23,7 @@ The p99 was noise: 11 to 112 ms without a change.
 Neither was kept. The first is the only fix, at the price of the main job's latency.
 
 **K23: wait if both targets have dropped a batch.** That needs no write, and covers equal damage on both targets, but not an old copy. A build counted the ends of cold starts with two rebooted in-sync targets in the simulator's random runs:
-in none of 109 had both dropped a batch. Their logs are mostly idle, so this does not show the cost under load, where both targets write the same batch at the moment of the cut. Each such power cut would need `force`, which rolls back every client,
-against the promise that service returns by itself. It was not kept.
+in none of 109 had both dropped a batch. That suggested that the wait is free, but those logs are mostly idle. With a write every 200 µs and a cut that tears pages, both targets dropped a batch in 9 of 40 cuts
+(`PowerCutUnderLoad`). Each such ordinary power cut would need `force`, against the promise that service returns by itself, so the wait was not built.
 
 **Test.** `test_recent_copies_of_both_stores_do_not_serve` is the expected failure.

@@ -291,5 +291,33 @@ TEST_P(LogEndFault, SalvagedLogServesOnlyAfterAnOverride) {
 
 INSTANTIATE_TEST_SUITE_P(, LogEndFault, testing::Range<uint64_t>(1, 5));
 
+// K23: an ordinary power cut under load can leave what equal damage on both targets leaves.
+TEST(PowerCutUnderLoad, NeedsNoOperatorAlthoughBothTargetsDropABatch) {
+  size_t common_drop_count = 0;
+  for (uint64_t seed = 1; seed <= 80 && common_drop_count == 0; ++seed) {
+    TestCluster cluster({.seed = seed, .workload = {.interval = 200us}});
+    cluster.run_for(100ms + seed * 37us);
+    for (const size_t target : {0, 1}) {
+      cluster.get_machine(target).cut_power(PowerLossMode::tear_pages);
+    }
+    // Until the targets have compared their logs, no record replaces the reports.
+    LinkConditions& conditions =
+        cluster.get_network().get_link(cluster.get_machine(0), cluster.get_machine(1)).conditions;
+    conditions.min_latency = conditions.max_latency = 1s;
+    cluster.set_writing(false);
+    cluster.start_target(0);
+    cluster.start_target(1);
+    cluster.run_for(500ms);
+    const auto has_dropped_batch = [&cluster](size_t target) {
+      const std::vector<ReplicaStatistics> shards = cluster.collect_statistics(target);
+      return !shards.empty() && shards.at(1).report.has_dropped_batch;
+    };
+    common_drop_count += has_dropped_batch(0) && has_dropped_batch(1) ? 1 : 0;
+    conditions = {};
+    ASSERT_TRUE(cluster.wait_until_healthy()) << "seed " << seed;
+  }
+  EXPECT_GT(common_drop_count, 0U);
+}
+
 }  // namespace
 }  // namespace fencevol
