@@ -483,3 +483,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1130](K1130-partial-joiner-counts-as-a-copy.md): With `min_copies = 2`, a store that lacked a shard counted as a second copy
 - [K926](K926-recent-copies-of-both-stores.md): Recent copies of both stores revert saved writes without an error
 - [K1181](K1181-crash-of-nova-reverts-a-retype.md): A crash of nova-compute at the end of a retype reverts the volume at the next reboot
+- [K1110](K1110-guest-stays-paused-after-a-migration.md): A guest stays paused if its first request after a migration fails
