@@ -34,6 +34,11 @@ fails with each of the three former rules, and without the test in a successor's
 | A successor's cached read of 4 KiB; medians of three alternating runs | 0.05 to 0.09 ms | 0.23 to 0.28 ms |
 | `fencevol handover` and the first write, likewise | 27 to 32 ms | 27 to 29 ms |
 
+Thirty-five migrations each had one fault, at a hook or near the switchover: a kill of `virsh`, of either libvirtd or of either host, or a clean restart
+of a host. No saved write was lost, and two copies never wrote. In 32 one copy continued. In the other 3 the source's libvirtd died between the
+switchover and its `release`, and the destination became stale. Its restart logs another reason. Trusting the earlier line would be a guess, because
+libvirt writes it before it kills QEMU.
+
 An upgrade was run once with two libvirt daemons: the new hook on two, one and no hosts of release 0.3.0, and back to those. Domains with tokens
 migrated, and were saved and restored, in each of the first three states. Those with plain names, or that had migrated from them, continued.
 

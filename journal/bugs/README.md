@@ -484,3 +484,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K926](K926-recent-copies-of-both-stores.md): Recent copies of both stores revert saved writes without an error
 - [K1181](K1181-crash-of-nova-reverts-a-retype.md): A crash of nova-compute at the end of a retype reverts the volume at the next reboot
 - [K1110](K1110-guest-stays-paused-after-a-migration.md): A guest stays paused if its first request after a migration fails
+- [K1163](K1163-poweroff-leaves-vms-attached.md): A hypervisor's poweroff leaves ended VMs attached

@@ -33,7 +33,9 @@ ProtectProc=invisible]])
 endforeach()
 
 # A crashed host can commit its writes only until it is fenced, which may take just fence_timeout.
-install_node_unit(host hosts 200ms "After=fencevol-monitors.target fencevol-targets.target" [[
+install_node_unit(host hosts 200ms [[
+After=fencevol-monitors.target fencevol-targets.target
+Wants=fencevol-libvirt-release.service]] [[
 PrivateDevices=yes
 # Huge pages for the heap save processor time.
 Environment=GLIBC_TUNABLES=glibc.malloc.hugetlb=1
@@ -41,5 +43,6 @@ Environment=GLIBC_TUNABLES=glibc.malloc.hugetlb=1
 # ProtectProc= and a PID namespace of its own would make it refuse them.
 UMask=0007]])
 
+install(FILES fencevol-libvirt-release.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME fencevol.conf)
 install(FILES tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME fencevol.conf)

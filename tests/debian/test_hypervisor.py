@@ -59,6 +59,13 @@ def restart_libvirt_and_list_domains(machine):
     return set(machine.run_command("virsh list --name").split())
 
 
+def define_example_domain(machine, share_directory):
+    xml = (REPOSITORY / "packaging/examples/domain.xml").read_text()
+    xml = xml.replace("type='kvm'", "type='qemu'").replace("unit='GiB'>2<", "unit='MiB'>64<")
+    (share_directory / "vm-1.xml").write_text(xml)
+    machine.run_command("fencevol disk create vm-1 --size 64M; virsh define /mnt/vm-1.xml")
+
+
 def test_no_change_of_the_package_stops_a_domain_without_a_fencevol_disk(machine, tmp_path):
     """K930."""
     names = set()
@@ -82,10 +89,7 @@ def test_example_domain_runs_under_apparmor(machine, tmp_path):
     machine.run_command("dpkg -i /mnt/fencevol.deb")
     start_cluster(machine, tmp_path / "share")
     assert restart_libvirt_and_list_domains(machine) == set()
-    xml = (REPOSITORY / "packaging/examples/domain.xml").read_text()
-    xml = xml.replace("type='kvm'", "type='qemu'").replace("unit='GiB'>2<", "unit='MiB'>64<")
-    (tmp_path / "share/vm-1.xml").write_text(xml)
-    machine.run_command("fencevol disk create vm-1 --size 64M; virsh define /mnt/vm-1.xml")
+    define_example_domain(machine, tmp_path / "share")
     wait_for_token = "until virsh dumpxml vm-1 | grep token=; do sleep 1; done"
     machine.run_command(f"virsh start --paused vm-1; {wait_for_token}; pgrep -f '[r]esume-guests'")
     machine.run_command(f"virsh managedsave vm-1; virsh start --paused vm-1; {wait_for_token}")
@@ -142,3 +146,19 @@ def test_shutdown_stops_guests_hosts_targets_and_monitors_in_turn(machine, tmp_p
     descriptions = re.findall(pattern, machine.read_log())
     expected_order = ["libvirt Guests", "fencevol host", "fencevol target", "fencevol monitor"]
     assert [description for description, _ in itertools.groupby(descriptions)] == expected_order
+
+
+def test_shutdown_detaches_a_domain_that_libvirt_has_not_released(machine, tmp_path):
+    """K1163."""
+    machine.run_command("dpkg -i /mnt/fencevol.deb; systemctl stop libvirt-guests")
+    start_cluster(machine, tmp_path / "share")
+    restart_libvirt_and_list_domains(machine)
+    define_example_domain(machine, tmp_path / "share")
+    machine.run_command("virsh start --paused vm-1")
+    machine.run_command("systemctl stop 'libvirtd*' && kill $(cat /run/libvirt/qemu/vm-1.pid)")
+    listing = "fencevol attachments --socket /run/fencevol/nbd/nbd.sock --json"
+    assert "vm-1" in machine.run_command(listing)
+    add_stop_command(machine, "fencevol-host", f"/bin/sh -c '{listing} >/mnt/listing'")
+    machine.run_command("systemd-run --on-active=1 systemctl poweroff")
+    wait_until(lambda: "Power down" in machine.read_log(), "the machine is off", timeout=300)
+    assert (tmp_path / "share/listing").read_text().strip() == "[]"

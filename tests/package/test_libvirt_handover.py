@@ -3,6 +3,7 @@
 import contextlib
 import json
 import subprocess
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from xml.etree import ElementTree
 
@@ -14,6 +15,7 @@ from harness import wait_until
 from test_libvirt_hook import (
     NAME, add_disk, create_boot_disk, list_attachments, start_domain, wait_for_writes
 )
+from test_second_starts import Vm
 
 
 @contextlib.contextmanager
@@ -137,8 +139,9 @@ class HookCaller:
     def __init__(self, prefix, host, home_directory):
         self.hook_path = prefix / "libexec/fencevol/libvirt-hook"
         self.home_directory = home_directory
+        self.uuid = str(uuid.uuid4())
         self.xml = (
-            f"<domain id='1'><name>{NAME}</name><uuid>1</uuid><devices><disk>"
+            f"<domain id='1'><name>{NAME}</name><uuid>{self.uuid}</uuid><devices><disk>"
             f"<source protocol='nbd' name='/{NAME}/{NAME}'>"
             f"<host transport='unix' socket='{host.socket_path}'/></source>"
             "</disk></devices></domain>"
@@ -148,12 +151,15 @@ class HookCaller:
         virsh_path.chmod(0o755)
 
     def run_hook(self, operation, reason="-"):
-        command = ["unshare", "--map-user=65534", self.hook_path, NAME, operation, "-", reason]
+        return self.run_program(NAME, operation, "-", reason)
+
+    def run_program(self, *arguments):
+        command = ["unshare", "--map-user=65534", self.hook_path, *arguments]
         environment = {"HOME": self.home_directory, "PATH": f"{self.home_directory}:/usr/bin"}
         return subprocess.check_output(command, input=self.xml, env=environment, text=True)
 
     def get_token(self):
-        token_path = self.home_directory / ".cache/libvirt/fencevol/1.json"
+        token_path = self.home_directory / f".cache/libvirt/fencevol/{self.uuid}.json"
         [token] = json.loads(token_path.read_text()).values()
         return token
 
@@ -182,6 +188,21 @@ def test_release_finds_the_reason(cluster, prefix, tmp_path, source):
         assert "may not match" in run_refused(host, "attach", "--after", token, NAME)
     else:
         run_on_host(host, "attach", "--after", token, NAME)
+
+
+def test_shutdown_releases_only_the_domains_whose_qemu_has_ended(cluster, prefix, tmp_path):
+    """K1163."""
+    host, other_host = cluster.hosts
+    cluster.run_cli("disk", "create", NAME, "--size", "1M")
+    caller = HookCaller(prefix, host, tmp_path)
+    caller.run_program("--release-ended")
+    caller.run_hook("prepare")
+    with Vm(host, f"/{NAME}/{NAME}", "-uuid", caller.uuid) as vm:
+        caller.run_program("--release-ended")
+        assert vm.run_request("write 0 4k")
+    caller.run_program("--release-ended")
+    host.stop_process()
+    attach_disks(other_host, NAME)
 
 
 def test_destination_hands_over_in_post_copy(cluster, prefix, tmp_path):

@@ -81,7 +81,7 @@ def test_systemd_accepts_the_units(prefix, tmp_path):
     root = tmp_path / "root"
     shutil.copytree(prefix, root / "usr", symlinks=True)
     shutil.copytree("/lib/systemd/system", root / "lib/systemd/system", symlinks=True)
-    units = [f"fencevol-{role}.service" for role in ROLES]
+    units = [f"fencevol-{role}.service" for role in [*ROLES, "libvirt-release"]]
     options = [f"--root={root}", "--man=no", "--recursive-errors=no"]
     result = run_command("systemd-analyze", *options, "verify", *units)
     assert "fencevol" not in result.stdout + result.stderr
@@ -89,9 +89,8 @@ def test_systemd_accepts_the_units(prefix, tmp_path):
 
 def test_no_node_is_ordered_directly_with_a_service(prefix):
     """K1160: its restart after a crash would wait for the stop of that service."""
-    paths = list(prefix.glob("lib/systemd/system/*.service"))
-    assert len(paths) == 4
-    for path in paths:
+    for role in [*ROLES, "spare"]:
+        path = prefix / f"lib/systemd/system/fencevol-{role}.service"
         units = " ".join(re.findall(r"^(?:Before|After)=(.*)", path.read_text(), re.MULTILINE))
         assert all(unit.endswith(".target") for unit in units.split()), path
 
