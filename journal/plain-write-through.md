@@ -19,7 +19,8 @@ so a proxy with a token is now cached; it was write-through before. Block server
 The fault tests' clients reconnect on purpose, and their checkers know the rules of plain names, which differ from those of attachments on shared disks. Porting them to tokens would have changed
 what they check. They are therefore named `fencevol-fault-client`, and the simulator's clients, the process of pytest and the Python benchmarks have such names too. No request, limit or seed
 changed. `test_tokens_and_the_clients_of_tests_and_benchmarks_lose_unflushed_writes` shows that they lose writes in a crash. The main job's generator is `fencevol-bench`, so it is cached as before.
-The `qemu-io` and QEMU processes of the cluster tests are write-through if they use a plain name. Three tests that expected such a write to be lost now expect it to survive.
+A first trial left the cluster tests' long-lived `qemu-io` write-through. Only three cases failed, which was the warning: dozens of others had silently lost their unflushed writes.
+It is now named `fencevol-qemu-io`, except in those three, which test QEMU's recognition by another host and now expect the write to survive. Two guest tests of snapshots use tokens.
 
 ## Cost
 

@@ -129,15 +129,22 @@ class QemuClient(contextlib.AbstractContextManager["QemuClient"]):
     PROMPT = b"qemu-io> "
 
     def __init__(
-        self, host: Node, disk: str, reconnect_delay: float, is_read_only: bool = False
+        self,
+        host: Node,
+        disk: str,
+        reconnect_delay: float,
+        is_read_only: bool = False,
+        program_name: str = "fencevol-qemu-io",
     ) -> None:
+        """Under the default `program_name`, it has unflushed writes even with a plain name."""
         options = (
             f"driver=nbd,server.type=unix,server.path={host.socket_path},export={disk},"
             f"reconnect-delay={reconnect_delay:.0f}"
         )
         flags = ["--read-only"] if is_read_only else []
         self.process = subprocess.Popen(
-            ["qemu-io", *flags, "--cache", "writeback", "--image-opts", options],
+            [program_name, *flags, "--cache", "writeback", "--image-opts", options],
+            executable="qemu-io",
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,

@@ -126,7 +126,7 @@ def test_qemu_of_a_crashed_host_is_refused_by_another_host(unstarted_cluster, is
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
     link = Node(cluster.scratch_directory, "link")
     link.directory.symlink_to(host.directory)
-    with QemuClient(link, disk, 0) as client:
+    with QemuClient(link, disk, 0, program_name="qemu-io") as client:
         assert client.run_request("write -P 1 0 4k")
         link.directory.unlink()
         host.kill_process()
@@ -297,7 +297,7 @@ def test_qemu_of_a_crashed_added_host_is_refused_by_an_older_one(unstarted_clust
     cluster.run_cli("cluster", "up", "--dir", cluster.directory, "--hosts", 2)
     host, link = Node(cluster.directory, "host-1"), Node(cluster.scratch_directory, "link")
     link.directory.symlink_to(host.directory)
-    with QemuClient(link, disk, 0) as client:
+    with QemuClient(link, disk, 0, program_name="qemu-io") as client:
         assert client.run_request("write -P 1 0 4k")
         link.directory.unlink()
         host.kill_process()

@@ -71,8 +71,8 @@ def test_client_that_could_reconnect_unrecognized_loses_no_write(cluster):
     with contextlib.ExitStack() as stack:
         disks = write_as_programs(cluster, stack, plain_commands, ["qemu-img convert", "nbdkit"])
         disks["qemu-io"] = cluster.create_disk()
-        client = stack.enter_context(QemuClient(cluster.hosts[0], disks["qemu-io"], 0))
-        assert client.run_request("write -P 1 0 512")
+        client = QemuClient(cluster.hosts[0], disks["qemu-io"], 0, program_name="qemu-io")
+        assert stack.enter_context(client).run_request("write -P 1 0 512")
         assert list_surviving_writers(cluster, disks) == list(disks)
 
 
@@ -82,7 +82,10 @@ def test_tokens_and_the_clients_of_tests_and_benchmarks_lose_unflushed_writes(cl
     plain_commands = [CLIENT_NAME, FENCEVOL_BENCH.name, "fio", "nbdcopy"]
     with contextlib.ExitStack() as stack:
         disks = write_as_programs(cluster, stack, plain_commands, ["qemu-system-x86_64", "socat"])
-        disks |= {writer: cluster.create_disk() for writer in ("pytest", "library", "lock token")}
+        for writer in ("QemuClient", "pytest", "library", "lock token"):
+            disks[writer] = cluster.create_disk()
+        client = stack.enter_context(QemuClient(host, disks["QemuClient"], 0))
+        assert client.run_request("write -P 1 0 512")
         handle = connect_handle(host, disks["pytest"])
         handle.pwrite(b"\1" * 512, 0)
         holder = stack.enter_context(Disk(host, disks["library"]))

@@ -116,7 +116,8 @@ def test_guest_survives_migrations_failovers_and_host_restarts(cluster, guests, 
 
 
 def test_snapshot_of_a_running_guest_boots_as_a_clone(cluster, guests, initramfs, disk):
-    load = start_load(guests.boot_guest(initramfs, get_disk_options(cluster.hosts[1], disk)))
+    options = get_disk_options(cluster.hosts[1], attach_export(cluster.hosts[1], disk))
+    load = start_load(guests.boot_guest(initramfs, options))
     cluster.run_cli("snapshot", "create", f"{disk}@old")
     load.wait_for_progress()
     saved_count = load.get_file_count()
@@ -139,7 +140,8 @@ def test_snapshot_of_a_running_guest_boots_as_a_clone(cluster, guests, initramfs
 
 
 def test_backups_of_a_running_guest_restore_its_files(cluster, guests, initramfs, disk, directory):
-    load = start_load(guests.boot_guest(initramfs, get_disk_options(cluster.hosts[0], disk)))
+    options = get_disk_options(cluster.hosts[0], attach_export(cluster.hosts[0], disk))
+    load = start_load(guests.boot_guest(initramfs, options))
     run_manual_step(cluster, disk, 0, directory)
     copy_through_pipe(cluster, f"{disk}@monday", "streamed")
     load.wait_for_progress()

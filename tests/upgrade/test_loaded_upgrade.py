@@ -75,7 +75,9 @@ class Upgrade:
         command = [*CLIENT_COMMAND, "write", host.get_uri(disk), self.get_image(disk)]
         command += [f"--seed={self.generator.getrandbits(32)}"]
         command += [f"--part={part}", f"--part-count={part_count}"]
-        return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        command[0] = "fencevol-image-client"  # Under another name it would be write-through.
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        return subprocess.Popen(command, executable=sys.executable, **pipes)
 
     @contextlib.contextmanager
     def run_writers(self, disks=DISK_SIZES, is_faulty=False):
