@@ -485,3 +485,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1181](K1181-crash-of-nova-reverts-a-retype.md): A crash of nova-compute at the end of a retype reverts the volume at the next reboot
 - [K1110](K1110-guest-stays-paused-after-a-migration.md): A guest stays paused if its first request after a migration fails
 - [K1163](K1163-poweroff-leaves-vms-attached.md): A hypervisor's poweroff leaves ended VMs attached
+- [K1021](K1021-slow-target-beside-a-busy-peer.md): The scenario `target-slow` can wait for an exclusion that no rule promises
