@@ -19,3 +19,5 @@ which was killed, fenced or stopped between the last success there and this open
 
 **Review (model-labelled): kept.** The refusal is K30's intended behavior, so the old check was wrong. The excuse needs the same process, the same disk and a fault of its previous host, and P7 applies after it.
 It is slightly wider than the rule: the history has no time of a close, so a fault between a completed close and the next open excuses a refusal too.
+
+The exemption [is gone](../strict-checkers.md): the load's clients no longer have a name of QEMU's.

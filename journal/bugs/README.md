@@ -486,3 +486,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1110](K1110-guest-stays-paused-after-a-migration.md): A guest stays paused if its first request after a migration fails
 - [K1163](K1163-poweroff-leaves-vms-attached.md): A hypervisor's poweroff leaves ended VMs attached
 - [K1021](K1021-slow-target-beside-a-busy-peer.md): The scenario `target-slow` can wait for an exclusion that no rule promises
+- [K1246](K1246-checkers-excuse-errors.md): The checkers excuse errors without their cause
+- [K1247](K1247-unexplained-failure-of-the-long-run.md): `test_long_run[operator_actions-4]` failed twice (open)

@@ -27,6 +27,7 @@ REFUSED = "refused"
 NO_SPACE = "ENOSPC"
 # A lock that timed out, a compare-and-write that found other bytes, or a refused `attach --from`.
 NOT_APPLIED = "not applied"
+ORDINARY_FAILURES = (NO_REPLY, DISCONNECTED, NO_SPACE, NOT_APPLIED)
 
 SINGLE_WRITER_PREFIX = "single-writer"
 WRITE_KINDS = ("write", "trim", "zero", "compare")
@@ -111,8 +112,11 @@ class History:
     fences: list[HostInterval] = field(default_factory=list)
     # `host fence` ran during the interval.
     revocations: list[HostInterval] = field(default_factory=list)
-    # The host's process was killed at some time in the interval.
-    crashes: list[HostInterval] = field(default_factory=list)
+    # The fences after a crash whose log the next process had to commit, or had a cause not to.
+    drained_fences: list[HostInterval] = field(default_factory=list)
+    undrained_fences: list[HostInterval] = field(default_factory=list)
+    # `force` changed the volume epoch at some time in the interval.
+    rollbacks: list[HostInterval] = field(default_factory=list)
     # The host left cleanly at some time in the interval.
     stops: list[HostInterval] = field(default_factory=list)
     # From the signal to stop until the process's exit. It closes its disks before it leaves.

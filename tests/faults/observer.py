@@ -3,6 +3,7 @@
 import contextlib
 import json
 import math
+import re
 import subprocess
 import threading
 import time
@@ -10,13 +11,18 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from harness import FENCEVOL
+from harness import FENCEVOL, Node
 from history import History, HostInterval
 
 MIN_EPOCH_FLOOR_STEP = 1_000_000
 POLL_INTERVAL = 0.15
 # A leader that has lost its majority still answers for up to 400 ms.
 STATUS_AGE_LIMIT = 0.5
+EPOCH_START_PATTERN = re.compile(r" is active under epoch (\d+)")
+# The other reasons, such as a damaged log, need a fault that no load with attachments injects.
+DRAIN_FAILURE_PATTERN = re.compile(
+    r"event crash_drain_failed .*(is fenced in epoch|no commit for|sessions without a commit)"
+)
 
 
 class Observer:
@@ -28,6 +34,9 @@ class Observer:
         # For each host: its epoch, and when it was last seen active in it, if it was.
         self._epochs: dict[str, tuple[int, float]] = {}
         self._started_hosts: set[str] = set()  # Those that were last seen within their epoch.
+        self._fences: dict[tuple[str, int], HostInterval] = {}  # By host and epoch.
+        # The volume epoch, and when it was last seen.
+        self._volume_epoch: tuple[int, float] | None = None
         self._lock = threading.Lock()
         self._is_stopped = threading.Event()
         self._thread = threading.Thread(target=self._poll_until_stopped, daemon=True)
@@ -59,9 +68,29 @@ class Observer:
             is_trusted = status["quorum"] and start > self._earliest_poll_start
             if is_trusted and status["view_version"] >= self._view_version:
                 self._view_version = status["view_version"]
+                self._record_volume_epoch(status["volume_epoch"], start)
                 for host in status["hosts"]:
                     self._record_host(host, status["epoch_floor"], start)
         return status
+
+    def record_crash_drains(self, hosts: list[Node]) -> None:
+        """A host logs the result of a drain before it starts its next epoch."""
+        history = self._history
+        history.drained_fences, history.undrained_fences = [], []
+        for host in hosts:
+            parts = EPOCH_START_PATTERN.split(host.read_log())
+            for epoch, log in zip(parts[1::2], parts[2::2]):
+                fence = self._fences.get((host.name, int(epoch)))
+                if fence and DRAIN_FAILURE_PATTERN.search(log):
+                    history.undrained_fences.append(fence)
+                elif fence and re.search(f"event crash_drain(_failed|ed .* epoch {epoch}:)", log):
+                    history.drained_fences.append(fence)
+
+    def _record_volume_epoch(self, epoch: int, poll_start: float) -> None:
+        known_epoch, seen_time = self._volume_epoch or (epoch, -math.inf)
+        if epoch != known_epoch:
+            self._history.rollbacks.append(HostInterval("cluster", seen_time, time.monotonic()))
+        self._volume_epoch = (epoch, max(seen_time, poll_start - STATUS_AGE_LIMIT))
 
     def _record_host(self, host: Any, epoch_floor: int, poll_start: float) -> None:
         name, state, epoch = host["name"], host["state"], host["epoch"]
@@ -77,6 +106,8 @@ class Observer:
             is_clean = state == "stopped" and ended_epoch == epoch - 1
             intervals = self._history.stops if is_clean else self._history.fences
             intervals.append(HostInterval(name, active_time, time.monotonic()))
+            if not is_clean:
+                self._fences[name, ended_epoch] = intervals[-1]
         if state == "active":
             active_time = max(active_time, poll_start - STATUS_AGE_LIMIT)
         self._epochs[name] = (epoch, active_time)

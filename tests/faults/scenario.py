@@ -110,7 +110,6 @@ class Scenario:
 
     def kill_nodes(self, *nodes: Node) -> None:
         self.record_fault("kill", nodes)
-        start = time.monotonic()
         self._stopped_nodes.update(nodes)
         if len(nodes) > 1:
             # Otherwise a node could react to the closed connections of one that is killed earlier.
@@ -120,8 +119,6 @@ class Scenario:
             node.send_signal(signal.SIGKILL)
         for node in nodes:
             wait_until(lambda: node.get_pid() is None, f"{node.name} has exited")
-            if node in self.hosts:
-                self.history.crashes.append(HostInterval(node.name, start, time.monotonic()))
         self._paused_nodes = [node for node in self._paused_nodes if node not in nodes]
 
     def pause_nodes(self, *nodes: Node) -> None:
@@ -328,6 +325,7 @@ class Scenario:
         self.load.read_disks(self.disks, self.hosts[0])
         self.wait_for_status(is_healthy, "every node is healthy")
         self.observer.stop_polling()
+        self.observer.record_crash_drains(self.hosts)
         self.cluster.run_cli("check")
 
     def save_evidence(self, directory: Path) -> None:
@@ -338,6 +336,7 @@ class Scenario:
         (directory / "timeline").write_text("\n".join(self.timeline) + "\n")
         self.load.kill_clients()
         self.observer.poll_status()
+        self.observer.record_crash_drains(self.hosts)
         self.history.save_intervals(directory / "intervals.json")
 
     def check_promises(self, may_fence: Sequence[Node] = (), may_fill: bool = False) -> History:

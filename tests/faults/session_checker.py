@@ -4,12 +4,8 @@ import bisect
 from collections.abc import Iterable, Iterator
 
 from history import (
-    DISCONNECTED,
-    NO_REPLY,
-    NO_SPACE,
     NOT_APPLIED,
-    REFUSED,
-    SINGLE_WRITER_PREFIX,
+    ORDINARY_FAILURES,
     SUCCESS,
     WRITE_KINDS,
     History,
@@ -24,7 +20,6 @@ WRITER_TIMEOUT = 30.0
 TOLERATED_STALL = 0.5
 # From the end of a silence until `status` shows the fence that it has caused, with slow monitors.
 MAX_FENCE_DELAY = 5.0
-ORDINARY_FAILURES = (NO_REPLY, DISCONNECTED, NO_SPACE, NOT_APPLIED)
 
 
 def check_session(history: History, facts: SessionFacts) -> Iterator[Violation]:
@@ -65,11 +60,11 @@ def check_flushes(facts: SessionFacts, period: HostInterval) -> Iterator[Violati
 
 def is_writer_timeout(facts: SessionFacts, request: Request) -> bool:
     """A plain first write that has waited for an idle writer fails, but can be repeated."""
+    deadline = request.start + WRITER_TIMEOUT
     return (
-        facts.session.disk.startswith(SINGLE_WRITER_PREFIX)
-        and not facts.is_attached()
-        and request.kind in WRITE_KINDS
-        and request.start + WRITER_TIMEOUT <= request.end < facts.write_end
+        request.kind in WRITE_KINDS
+        and deadline <= request.end < facts.write_end
+        and any(start < request.end and deadline <= end for start, end in facts.rival_periods)
     )
 
 
@@ -90,11 +85,7 @@ def check_results(facts: SessionFacts) -> Iterator[Violation]:
             if is_writer_timeout(facts, request):
                 continue
             has_failed = True
-            is_first_open_refused = request.result == REFUSED and request.end < facts.open_end
-            if is_first_open_refused and facts.may_have_foreign_record:
-                continue
-            stale_times = [facts.earliest_stale_time, *(fence.start for fence in facts.fences)]
-            if request.end < min(stale_times):
+            if request.end < facts.earliest_stale_time:
                 yield Violation("availability", f"{Access(facts, request)} failed without a cause")
                 return
 

@@ -3,11 +3,13 @@
 import bisect
 import math
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from history import (
     ATTACH_KINDS,
     NOT_APPLIED,
+    ORDINARY_FAILURES,
     REFUSED,
     SINGLE_WRITER_PREFIX,
     SUCCESS,
@@ -48,14 +50,14 @@ class SessionFacts:
     reopen_time: float = math.inf
     # When a newer client of a single-writer disk had completed its takeover.
     takeover_time: float = math.inf
-    # From this time on the session may be stale without a fence.
+    # From this time on the session may be stale.
     earliest_stale_time: float = math.inf
     # Another host opened the disk while this session's host was stopped.
     foreign_open_time: float = math.inf
-    # The process may still have the disk from another host, so this one may refuse its first open.
-    may_have_foreign_record: bool = False
     # The successful opens of an attachment.
     reconnects: list[Request] = field(default_factory=list)
+    # For a plain client of a single-writer disk: when each other one may be a connected writer.
+    rival_periods: list[tuple[float, float]] = field(default_factory=list)
 
     def is_attached(self) -> bool:
         return self.session.requests[0].kind in ATTACH_KINDS
@@ -64,6 +66,9 @@ class SessionFacts:
         """Returns the end of the first successful open that started after `time`."""
         index = bisect.bisect(self.reconnects, time, key=lambda request: request.start)
         return self.reconnects[index].end if index < len(self.reconnects) else math.inf
+
+    def add_stale_times(self, times: Iterable[float]) -> None:
+        self.earliest_stale_time = min([self.earliest_stale_time, *times])
 
     def add_commit(self, save_time: float, completion_time: float) -> None:
         """The host committed the earlier writes by `completion_time`, unless it was fenced."""
@@ -91,7 +96,6 @@ def collect_facts(history: History) -> dict[str, list[SessionFacts]]:
     sessions_by_client: dict[tuple[str, str, str], list[SessionFacts]] = defaultdict(list)
     facts_by_disk: dict[str, list[SessionFacts]] = defaultdict(list)
     host_use_times: dict[tuple[str, str], float] = {}
-    previous_facts: dict[tuple[str, str], SessionFacts] = {}
     for session in sessions:
         disk_name = session.disk.partition("#")[0]
         earlier = sessions_by_client[session.name, session.host, disk_name]
@@ -99,11 +103,11 @@ def collect_facts(history: History) -> dict[str, list[SessionFacts]]:
         facts = collect_own_facts(history, session, first_use_time)
         if facts.is_attached():
             add_resumptions(facts, history)
+            add_resumption_obstacles(facts, history)
+        else:
+            facts.add_stale_times(fence.start for fence in facts.fences)
         host_use_time = host_use_times.setdefault((session.name, session.host), first_use_time)
         add_registry_losses(facts, host_use_time, history)
-        if previous := previous_facts.get((session.name, disk_name)):
-            add_foreign_record(facts, previous, history)
-        previous_facts[session.name, disk_name] = facts
         for earlier_facts in earlier if facts.open_end < math.inf else []:
             # P7: the host serves this process again, so it has lost none of its writes.
             earlier_facts.save_time = math.inf
@@ -139,6 +143,7 @@ def add_single_writer_facts(all_facts: list[SessionFacts]) -> None:
             add_lost_predecessors(facts, others)
         else:
             add_conflicting_writes(facts, others)
+            facts.rival_periods = [get_writer_period(o) for o in others if not o.is_attached()]
 
 
 def collect_own_facts(history: History, session: Session, first_use_time: float) -> SessionFacts:
@@ -201,20 +206,52 @@ def add_resumptions(facts: SessionFacts, history: History) -> None:
         facts.save_time = max(facts.save_time, facts.reconnects[-1].start)
 
 
+def add_resumption_obstacles(facts: SessionFacts, history: History) -> None:
+    """An attachment must resume after a drained crash, and after a fence without unsaved writes."""
+    revocations = [entry for entry in history.revocations if entry.host == facts.session.host]
+    causes = revocations + history.rollbacks
+    facts.add_stale_times(cause.start for cause in causes if cause.end > facts.open_start)
+    for fence in facts.fences:
+        if fence.end < facts.last_success_time or fence in history.drained_fences:
+            continue
+        if (
+            fence in history.undrained_fences
+            or has_unsaved_write(facts, fence)
+            or may_be_connecting(facts, fence)
+        ):
+            facts.add_stale_times([fence.start])
+
+
+def has_unsaved_write(facts: SessionFacts, fence: HostInterval) -> bool:
+    """The host may have acknowledged a write whose reply the client has not received."""
+    return any(
+        request.kind in WRITE_KINDS
+        and facts.save_time <= request.start < fence.end
+        and request.result in (SUCCESS, *ORDINARY_FAILURES)
+        and not (request.result == SUCCESS and request.is_fua)
+        for request in facts.session.requests
+    )
+
+
+def may_be_connecting(facts: SessionFacts, fence: HostInterval) -> bool:
+    """A connection breaks only at an epoch's end, so `fence` must not be the first of those."""
+    requests = facts.session.requests
+    last_kind = next((r.kind for r in reversed(requests) if r.result == SUCCESS), "force_attach")
+    may_be_disconnected = last_kind in (*ATTACH_KINDS, "handover") or any(
+        end is not fence and end.overlaps_interval(facts.last_success_time, fence.end)
+        for end in facts.fences + facts.stops
+    )
+    return may_be_disconnected and any(
+        r.kind == "open" and r.result != SUCCESS and fence.overlaps_interval(r.start, r.end)
+        for r in requests
+    )
+
+
 def add_registry_losses(facts: SessionFacts, host_use_time: float, history: History) -> None:
     """A process that had used the host by then may be stale for every disk."""
     for loss in history.registry_losses:
         if loss.host == facts.session.host and host_use_time < loss.end:
             facts.earliest_stale_time = min(facts.earliest_stale_time, loss.start)
-
-
-def add_foreign_record(facts: SessionFacts, previous: SessionFacts, history: History) -> None:
-    """A host keeps its record of a process if its epoch ends before the process closes the disk."""
-    host, open_time = previous.session.host, max(previous.open_start, previous.last_success_time)
-    facts.may_have_foreign_record = host != facts.session.host and any(
-        interval.host == host and interval.overlaps_interval(open_time, facts.open_start)
-        for interval in history.crashes + history.fences + history.stops
-    )
 
 
 def add_lost_locks(facts: SessionFacts, requests: list[Request]) -> None:
@@ -290,8 +327,15 @@ def add_lost_predecessors(facts: SessionFacts, others: list[SessionFacts]) -> No
     for other in others:
         end_time = min(other.takeover_time, other.fence_time)
         if other.write_start < facts.open_end and end_time > facts.open_start:
-            starts = [fence.start for fence in other.fences if fence.end > facts.open_start]
-            facts.earliest_stale_time = min([facts.earliest_stale_time, *starts])
+            facts.add_stale_times(f.start for f in other.fences if f.end > facts.open_start)
+
+
+def get_writer_period(facts: SessionFacts) -> tuple[float, float]:
+    """A client is no writer if the host has refused all of its writes."""
+    writes = (request for request in facts.session.requests if request.kind in WRITE_KINDS)
+    results = (SUCCESS, *ORDINARY_FAILURES)
+    start = next((write.start for write in writes if write.result in results), math.inf)
+    return start, min(facts.session.exit_time, facts.fence_time, facts.takeover_time)
 
 
 def add_conflicting_writes(facts: SessionFacts, others: list[SessionFacts]) -> None:

@@ -1,6 +1,7 @@
 """The checker rejects a violation of each promise, and accepts what the promises allow."""
 
 import itertools
+import math
 import random
 
 import pytest
@@ -159,21 +160,11 @@ def test_later_fence_does_not_exempt_an_error():
     assert find_promises(early_error, fences=[FENCE]) == {"availability"}
 
 
-@pytest.mark.parametrize("fault", ["crashes", "fences", "stops"])
-def test_host_may_refuse_a_process_that_has_the_disk_from_another_host(fault):
-    def check_move(interval, *requests, name="a", disk="disk#regrown"):
-        sessions = make_session("a", make_flush(3)), Session(name, "b", disk, list(requests))
-        return find_promises(*sessions, **{fault: [interval]})
-
-    interval, refusal = HostInterval("a", 4, 5), make_request("open", 6, result=REFUSED)
-    assert not check_move(interval, refusal)
-    assert check_move(interval, refusal, make_request("open", 7)) == {"P7"}
-    for other in [HostInterval("a", 1, 2.5), HostInterval("a", 7, 8), HostInterval("c", 4, 5)]:
-        assert check_move(other, refusal) == {"availability"}
-    assert check_move(interval, refusal, name="other") == {"availability"}
-    assert check_move(interval, refusal, disk="other") == {"availability"}
-    assert check_move(interval, make_request("open", 5.2), refusal) == {"availability"}
-    assert check_move(interval, make_request("open", 6, result="EIO")) == {"availability"}
+@pytest.mark.parametrize("fault", ["fences", "stops"])
+def test_fault_of_the_previous_host_exempts_no_refusal(fault):
+    moved = Session("a", "b", "disk", [make_request("open", 6, result=REFUSED)])
+    faults = {fault: [HostInterval("a", 4, 5)]}
+    assert find_promises(make_session("a", make_flush(3)), moved, **faults) == {"availability"}
 
 
 @pytest.mark.parametrize("first_use_time, expected", [(1, set()), (55, {"availability"})])
@@ -322,6 +313,22 @@ def test_waiting_first_write_fails_only_after_a_write_or_the_timeout():
     assert not find_refusal_promises(2, 30, make_flush(40))
 
 
+def test_first_write_times_out_only_while_another_writer_is_connected():
+    def find_timeout_promises(*requests, exit_time=math.inf, **faults):
+        other = make_session("a", make_flush(1), *requests, disk="single-writer")
+        other.exit_time = exit_time
+        refusal = make_write(40, 2, duration=30, result="EIO")
+        return find_promises(other, make_session("b", refusal, disk="single-writer"), **faults)
+
+    write = make_write(2, 1)
+    assert not find_timeout_promises(write)
+    assert not find_timeout_promises(write, exit_time=70.5)
+    assert find_timeout_promises(make_read(2, 0)) == {"availability"}
+    assert find_timeout_promises(make_write(71, 1)) == {"availability"}
+    assert find_timeout_promises(write, exit_time=60) == {"availability"}
+    assert find_timeout_promises(write, fences=[FENCE]) == {"availability"}
+
+
 def test_failed_write_takes_no_effect_after_its_error():
     writer = make_session("a", make_flush(1), make_write(49.1, 1, duration=0.1, result="EIO"))
     for first_value, is_valid in [(1, True), (0, False)]:
@@ -378,6 +385,46 @@ def test_attachment_succeeds_after_a_fence_without_a_new_connection():
 
 def test_attachment_resumes_after_host_fence():
     assert find_resumption_promises(make_request("open", 55), revocations=[FENCE]) == {"P7"}
+
+
+def find_staleness_promises(*requests, **faults):
+    """The owner has `requests` before its reconnect is refused."""
+    refusal = make_request("open", 60, result=REFUSED)
+    owner = make_attachment("a", "force_attach", 0, make_request("open", 1), *requests, refusal)
+    return find_promises(owner, fences=[FENCE], **faults)
+
+
+@pytest.mark.parametrize(
+    "requests, has_cause",
+    [
+        ([make_write(2, 1)], True),
+        ([make_flush(2), make_write(48, 1, result=DISCONNECTED)], True),
+        ([make_read(2, 0)], False),
+        ([make_write(2, 1), make_flush(3)], False),
+        ([make_write(2, 1, is_fua=True)], False),
+        ([make_write(2, 1), make_request("open", 55), make_write(56, 2)], False),
+    ],
+)
+def test_fence_exempts_only_an_attachment_with_an_unsaved_write(requests, has_cause):
+    assert find_staleness_promises(*requests) == (set() if has_cause else {"availability"})
+
+
+def test_fence_exempts_a_handshake_only_after_the_end_of_an_earlier_epoch():
+    requests = [make_flush(48, result=DISCONNECTED), make_request("open", 49, result=DISCONNECTED)]
+    assert find_staleness_promises(*requests) == {"availability"}
+    assert not find_staleness_promises(*requests, stops=[HostInterval("a", 47, 48)])
+
+
+def test_crash_exempts_an_attachment_only_if_the_drain_has_failed():
+    assert find_staleness_promises(make_write(2, 1), drained_fences=[FENCE]) == {"availability"}
+    assert not find_staleness_promises(make_read(2, 0), undrained_fences=[FENCE])
+
+
+@pytest.mark.parametrize("fault", ["revocations", "rollbacks"])
+def test_command_exempts_only_attachments_from_before_its_end(fault):
+    assert not find_staleness_promises(drained_fences=[FENCE], **{fault: [FENCE]})
+    for interval in [HostInterval("a", -2, -1), HostInterval("a", 61, 62)]:
+        assert find_staleness_promises(**{fault: [interval]}) == {"availability"}
 
 
 def test_unanswered_write_lands_after_the_resumption():

@@ -9,8 +9,12 @@ import time
 
 import pytest
 
-from harness import wait_until
-from history import DISCONNECTED, REFUSED, SUCCESS
+from attached_client import AttachedClient
+from attachments import remove_crash_log
+from checker import check_history
+from harness import MIB, wait_until
+from history import DISCONNECTED, REFUSED, SINGLE_WRITER_PREFIX, SUCCESS
+from load import DiskLayout
 from proxy import find_address
 from scenario import find_node_status
 
@@ -57,6 +61,32 @@ def test_host_restarts_quicker_than_any_timeout(scenario):
         scenario.wait_for_fence(host)
         scenario.run_load(1)
     scenario.check_promises(may_fence=scenario.hosts)
+
+
+@pytest.mark.parametrize("has_crash_log", [True, False])
+def test_checker_rejects_a_stale_attachment_after_a_crash(unstarted_scenario, has_crash_log):
+    """The removal of the log stands for a defect, so the history does not record it."""
+    scenario, host = unstarted_scenario, unstarted_scenario.hosts[1]
+    scenario.start_cluster(settings=["host.dirty_timeout=1h", "idle_fence_timeout=1h"])
+    disk = DiskLayout(SINGLE_WRITER_PREFIX, 4, 32)
+    scenario.disks = [disk]
+    scenario.cluster.run_cli("disk", "create", disk.name, "--size", disk.extent_count * MIB)
+    sockets = {host.name: str(host.socket_path)}
+    client = AttachedClient(scenario.load.directory, "vm", disk.name, sockets)
+    client.start_session(host.name)
+    assert client.attach_by_force() == client.write_cells(0, 2, is_fua=True) == SUCCESS
+    if has_crash_log:
+        assert client.write_cells(0, 2) == SUCCESS
+    scenario.kill_nodes(host)
+    if not has_crash_log:
+        remove_crash_log(scenario.cluster, host)
+    scenario.start_nodes(host)
+    assert client.read_cells(0, 2) == DISCONNECTED
+    assert client.read_cells(0, 2) == (SUCCESS if has_crash_log else REFUSED)
+    history = scenario.finish_history()
+    assert history.drained_fences == (history.fences if has_crash_log else []) and history.fences
+    promises = {violation.promise for violation in check_history(history)}
+    assert promises == (set() if has_crash_log else {"availability"})
 
 
 @pytest.mark.parametrize("is_connected", [True, False], ids=["idle", "disconnected"])

@@ -85,6 +85,12 @@ Task<> AttachmentWorkload::run_vm() {
 }
 
 Task<> AttachmentWorkload::start_instance(AttachMode mode) {
+  if (instance_) {
+    TokenRecord& record = instance_->history->record;
+    Duration& time =
+        mode == AttachMode::force ? record.displacement_time : record.second_start_time;
+    time = std::min(time, cluster_.get_time());
+  }
   std::optional<Instance> instance = co_await attach_instance(mode);
   if (!instance) {
     co_return;
@@ -151,6 +157,13 @@ Task<bool> AttachmentWorkload::migrate_vm() {
     co_return is_usable;
   }
   destination->values = instance_->values;
+  TokenRecord& record = destination->history->record;
+  record.displacement_time = instance_->history->record.displacement_time;
+  record.predecessor_host = instance_->host;
+  record.migration.start = std::ranges::min(instance_->history->success_times);
+  if (instance_->history->expects_errors) {
+    record.displacement_time = cluster_.get_time();  // A stale owner hands nothing over.
+  }
   if (random_.draw_chance(0.5)) {
     // The guest reads before its handover.
     std::swap(instance_, destination);
@@ -160,13 +173,19 @@ Task<bool> AttachmentWorkload::migrate_vm() {
   // Without the command, the first writes show whether the detach has handed the disks over.
   const bool is_source_detached = random_.draw_chance(0.5);
   if (is_source_detached) {
-    co_await detach_instance(*instance_, DetachReason::migrated);
+    if (const bool is_detached = co_await detach_instance(*instance_, DetachReason::migrated);
+        !is_detached) {
+      record.displacement_time = std::min(record.displacement_time, cluster_.get_time());
+    }
   }
   retire_instance();
   instance_ = std::move(destination);
   if (!is_source_detached || random_.draw_chance(0.3)) {
     const HandoverRequest request{format_client_token(instance_->token)};
     if (const AttachmentReply reply = co_await send_command(*instance_, request); !reply) {
+      if (reply.error().code == ErrorCode::stale) {
+        record_error(*instance_, record.attach_time, reply.error().message);
+      }
       co_return false;
     }
   } else {
@@ -180,6 +199,7 @@ Task<bool> AttachmentWorkload::migrate_vm() {
       }
     }
   }
+  record.migration.end = cluster_.get_time();
   increment_counter<"workload.vm_migrated">();
   co_await check_former_instances();
   co_return co_await check_disks();
@@ -210,6 +230,7 @@ Task<bool> AttachmentWorkload::restore_vm() {
 
 void AttachmentWorkload::retire_instance() {
   if (instance_) {
+    instance_->history->expects_errors = true;
     former_instances_.push_back(*std::exchange(instance_, std::nullopt));
   }
 }
@@ -261,6 +282,36 @@ void AttachmentWorkload::check_host_epochs(const Instance& instance, Duration st
   }
 }
 
+void AttachmentWorkload::record_reply(const Instance& instance, size_t disk, Duration start_time,
+                                      Outcome outcome, bool is_commit) {
+  InstanceHistory& history = *instance.history;
+  if (outcome == Outcome::success) {
+    history.success_times[disk] = start_time;
+    if (std::optional<size_t>& index = history.unsaved_period_indexes[disk]; index && is_commit) {
+      history.record.unsaved_periods[*index].end = cluster_.get_time();
+      index.reset();
+    }
+  } else if (outcome == Outcome::failure || outcome == Outcome::not_found) {
+    // The client ends with its process.
+    const std::string message =
+        instance.process->is_alive() ? instance.connections->clients[disk].get_open_message() : "";
+    record_error(instance, history.success_times[disk],
+                 fmt::format("disk {}: {}", disk_names_[disk], message));
+  }
+}
+
+void AttachmentWorkload::record_error(const Instance& instance, Duration success_time,
+                                      std::string_view description) {
+  if (!std::exchange(instance.history->expects_errors, true)) {
+    increment_counter<"workload.vm_failed">();
+    TokenRecord& record =
+        cluster_.get_history().failed_tokens.emplace_back(instance.history->record);
+    record.error_period = {success_time, cluster_.get_time()};
+    record.error_description = fmt::format(
+        "token {} on host-{}: {}", format_client_token(instance.token), instance.host, description);
+  }
+}
+
 Task<std::optional<AttachmentWorkload::Instance>> AttachmentWorkload::attach_instance(
     AttachMode mode, ClientToken predecessor) {
   const size_t host = workload_.draw_host();
@@ -275,6 +326,8 @@ Task<std::optional<AttachmentWorkload::Instance>> AttachmentWorkload::attach_ins
                     host,
                     {},
                     cluster_.get_config().hosts[host].nbd_socket};
+  instance.history->record = {.host = host, .attach_time = cluster_.get_time()};
+  instance.history->success_times.fill(cluster_.get_time());
   const AttachRequest request{disk_names_, mode, predecessor};
   const AttachmentReply reply = co_await send_command(instance, request);
   if (!reply) {
@@ -310,25 +363,39 @@ Task<AttachmentReply> AttachmentWorkload::send_command(Instance instance,
   co_return decode<AttachmentReply>(reply.data).value();
 }
 
-Task<NbdReply> AttachmentWorkload::send_request(Instance instance, size_t disk, uint16_t command,
-                                                uint64_t offset) {
+Task<NbdReply> AttachmentWorkload::open_disk(Instance instance, size_t disk) {
+  bool was_open = false;
   const auto connect =
-      [path = instance.socket_path,
+      [&was_open, path = instance.socket_path,
        name = format_export_name({format_client_token(instance.token), disk_names_[disk]})](
           NbdClient& client, auto done) {
-        if (client.is_open()) {
+        was_open = client.is_open();
+        if (was_open) {
           done(NbdReply{Outcome::success});
         } else {
           client.close_socket();
           client.open_export(path, name, /*use_structured_replies=*/true, std::move(done));
         }
       };
+  const Duration start_time = cluster_.get_time();
   NbdReply reply = co_await run_in_process(instance, disk, connect);
+  if (reply.outcome == Outcome::unanswered) {
+    instance.history->record.unanswered_opens.push_back({start_time, cluster_.get_time()});
+  }
+  if (!was_open) {
+    record_reply(instance, disk, start_time, reply.outcome, /*is_commit=*/true);
+  }
+  co_return reply;
+}
+
+Task<NbdReply> AttachmentWorkload::send_request(Instance instance, size_t disk, uint16_t command,
+                                                uint64_t offset) {
+  NbdReply reply = co_await open_disk(instance, disk);
   for (int count = 0; reply.outcome == Outcome::unanswered && count < max_reconnect_count &&
                       instance.process->is_alive();
        ++count) {
     co_await cluster_.sleep(reconnect_interval);
-    reply = co_await run_in_process(instance, disk, connect);
+    reply = co_await open_disk(instance, disk);
   }
   if (reply.outcome != Outcome::success) {
     co_return reply;
@@ -344,7 +411,13 @@ Task<NbdReply> AttachmentWorkload::send_request(Instance instance, size_t disk, 
     }
   };
   const Duration start_time = cluster_.get_time();
+  if (InstanceHistory& history = *instance.history;
+      command == nbd::command_write && !history.unsaved_period_indexes[disk]) {
+    history.unsaved_period_indexes[disk] = history.record.unsaved_periods.size();
+    history.record.unsaved_periods.push_back({start_time});
+  }
   reply = co_await run_in_process(instance, disk, send);
+  record_reply(instance, disk, start_time, reply.outcome, command == nbd::command_flush);
   if (reply.outcome == Outcome::success) {
     check_host_epochs(instance, start_time);
   }

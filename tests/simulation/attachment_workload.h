@@ -5,6 +5,8 @@
 //   P1   a new instance reads at least the last flushed write
 //   I6   once an instance owns the disks, every request of an earlier one fails
 //   I6   an instance may resume after a fence of its host, but not after a revocation
+//
+// It records the first error of each running instance for check_attachment_errors().
 #pragma once
 
 #include "protocol/attachment_wire.h"
@@ -39,6 +41,14 @@ class AttachmentWorkload {
     std::deque<NbdClient> clients;  // One for each disk, and then the one for commands.
   };
 
+  // Shared by the copies of an Instance.
+  struct InstanceHistory {
+    TokenRecord record;
+    std::array<Duration, disk_count> success_times{};  // The start of the last successful request.
+    std::array<std::optional<size_t>, disk_count> unsaved_period_indexes;
+    bool expects_errors = false;  // It has failed or is retired.
+  };
+
   struct Instance {
     SimulatedProcess* process = nullptr;
     Connections* connections = nullptr;  // Valid while the process is alive.
@@ -47,6 +57,7 @@ class AttachmentWorkload {
     std::string socket_path;
     ClientToken token{};
     std::array<ValueRange, disk_count> values;
+    std::shared_ptr<InstanceHistory> history = std::make_shared<InstanceHistory>();
   };
 
   Task<> run_vm();
@@ -63,10 +74,16 @@ class AttachmentWorkload {
   Task<> check_former_instances();
   // For a successful request that was sent at `start_time`.
   void check_host_epochs(const Instance& instance, Duration start_time);
+  // Records the reply to a request or open that was sent at `start_time`.
+  void record_reply(const Instance& instance, size_t disk, Duration start_time, Outcome outcome,
+                    bool is_commit);
+  void record_error(const Instance& instance, Duration success_time, std::string_view description);
 
   Task<std::optional<Instance>> attach_instance(AttachMode mode, ClientToken predecessor = {});
   Task<bool> detach_instance(Instance instance, DetachReason reason = DetachReason::ended);
   Task<AttachmentReply> send_command(Instance instance, AttachmentRequest request);
+  // Succeeds at once if the disk is open.
+  Task<NbdReply> open_disk(Instance instance, size_t disk);
   // Reconnects if necessary. A write stores `last_value_`.
   Task<NbdReply> send_request(Instance instance, size_t disk, uint16_t command,
                               uint64_t offset = 0);

@@ -61,28 +61,43 @@ bool is_torn(const History& history, const OperationRecord& read, CellIndex firs
                                                  second_write.end_time < first_write.start_time));
 }
 
-bool is_opened_elsewhere(const History& history, const ClientRecord& client, Duration time) {
+// Returns whether another host can have opened the disk of `client` during `period`.
+bool is_opened_elsewhere(const History& history, const ClientRecord& client, Interval period) {
   return std::ranges::any_of(history.connections, [&](const ConnectionRecord& connection) {
     const ClientRecord& other = history.clients[connection.client];
     return history.disks[other.disk].name == history.disks[client.disk].name &&
-           other.host != client.host && connection.connect_time <= time;
+           other.host != client.host &&
+           period.overlaps({connection.connect_time, connection.answer_time});
   });
+}
+
+// `host fence` revokes one view before it starts the fencing. A host reads the revocation once in
+// each epoch, before its first open, and applies it to the clients of its earlier epochs.
+bool is_revoked_before_first_open(const History& history, size_t epoch_index, Duration time) {
+  const Duration revocation_time = history.epochs[epoch_index].revocation_time;
+  return revocation_time <= time &&
+         std::ranges::none_of(history.connections, [&](const ConnectionRecord& connection) {
+           return connection.outcome == Outcome::success && connection.epoch == epoch_index &&
+                  connection.answer_time < revocation_time;
+         });
 }
 
 // I6: returns whether an epoch end can have made `client` stale by `time`.
 bool may_be_stale(const History& history, const ClientRecord& client, Duration time) {
   bool is_stale = false;
-  for (const EpochRecord& epoch : history.epochs) {
+  for (size_t index = 0; index < history.epochs.size(); ++index) {
+    const EpochRecord& epoch = history.epochs[index];
     if (epoch.host != client.host || epoch.start_time > time) {
       continue;
     }
     // The host has finished every earlier epoch before it starts this one.
     is_stale = is_stale && epoch.start_time >= client.start_time;
-    // `host fence` revokes the clients of earlier epochs one view before it starts the fencing.
-    is_stale = is_stale || (epoch.revocation_time <= time && client.start_time < epoch.start_time);
+    is_stale = is_stale || (client.start_time < epoch.start_time &&
+                            is_revoked_before_first_open(history, index, time));
+    const Interval used{std::max(client.start_time, epoch.start_time), time};
     is_stale = is_stale || epoch.fencing_time <= time ||
                (epoch.end_time <= time && (epoch.is_fenced || epoch.revocation_time <= time ||
-                                           is_opened_elsewhere(history, client, time)));
+                                           is_opened_elsewhere(history, client, used)));
   }
   return is_stale;
 }
@@ -362,10 +377,11 @@ std::optional<Violation> check_fences(const History& history) {
 }
 
 std::optional<Violation> check_history(const History& history) {
-  for (const auto check : {check_data_origin, check_hosts_after_rollback,
-                           check_cell_linearizability, check_block_atomicity, check_disk_sizes,
-                           check_leases, check_stale_clients, check_clients_after_rollback,
-                           check_single_writer, check_takeover_reads, check_errors, check_fences}) {
+  for (const auto check :
+       {check_data_origin, check_hosts_after_rollback, check_cell_linearizability,
+        check_block_atomicity, check_disk_sizes, check_leases, check_stale_clients,
+        check_clients_after_rollback, check_single_writer, check_takeover_reads, check_errors,
+        check_attachment_errors, check_fences}) {
     if (auto violation = check(history)) {
       return violation;
     }

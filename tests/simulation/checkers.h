@@ -38,6 +38,10 @@ std::optional<Violation> check_clients_after_rollback(const History& history);
 // A request fails only for a cause that the history shows.
 std::optional<Violation> check_errors(const History& history);
 
+// An attachment fails only for a cause in docs/reference/attachments.md. It resumes after a crash
+// with a drained log, and after a fence without unsaved writes.
+std::optional<Violation> check_attachment_errors(const History& history);
+
 // A host is fenced only after its crash, a command, a rollback, or its own recent silence.
 std::optional<Violation> check_fences(const History& history);
 

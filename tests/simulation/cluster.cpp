@@ -23,6 +23,18 @@ std::unique_ptr<Node> start_role(Role role, const NodeContext& context) {
                                 : start_host_node(context);
 }
 
+DrainResult parse_drain_result(const Event& event) {
+  if (event.kind != "crash_drain_failed") {
+    return event.kind == "crash_drained" ? DrainResult::drained : DrainResult::none;
+  }
+  for (const char* cause : {"is fenced in epoch", "no commit for", "sessions without a commit"}) {
+    if (event.detail.find(cause) != std::string::npos) {
+      return DrainResult::prevented;
+    }
+  }
+  return DrainResult::failed;
+}
+
 // A running monitor must not see the addresses that an operator writes into the file later.
 NodeContext make_context(const ClusterNode& node) {
   const NodeContext context = node.process->get_context();
@@ -109,6 +121,8 @@ void SimulatedCluster::start_node(ClusterNode& node) {
     return;
   }
   check_exit(node);
+  record_crash_drain(node);
+  node.process_start_time = get_time();
   node.may_exit = false;
   node.node = nullptr;
   node.process = &node.machine.start_process(node.get_name());
@@ -243,10 +257,27 @@ void SimulatedCluster::report_violation(Violation violation) {
 std::optional<Violation> SimulatedCluster::find_violation() {
   for (const ClusterNode& node : nodes_) {
     check_exit(node);
+    record_crash_drain(node);
   }
   // A wrong answer matters more than a stall that it may have caused.
   std::optional<Violation> violation = check_history(history_);
   return violation ? violation : violation_;
+}
+
+// The newest process of a host drains the log of the last epoch that started before that process.
+void SimulatedCluster::record_crash_drain(const ClusterNode& node) {
+  const auto epoch =
+      std::find_if(history_.epochs.rbegin(), history_.epochs.rend(), [&](const EpochRecord& entry) {
+        return entry.host == node.index && entry.start_time < node.process_start_time;
+      });
+  if (node.role != Role::host || epoch == history_.epochs.rend()) {
+    return;
+  }
+  for (const Event& event : node.process->get_context().events.get_events()) {
+    if (event.pair == get_config().pair) {
+      epoch->drain_result = std::max(epoch->drain_result, parse_drain_result(event));
+    }
+  }
 }
 
 void SimulatedCluster::add_nodes(Role role, const std::vector<NodeConfig>& configs) {

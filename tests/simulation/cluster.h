@@ -22,6 +22,7 @@ struct ClusterNode {
   Node* node = nullptr;                 // Valid while is_running(), once the process has run.
   bool may_exit = false;                // A fault allows this process to exit with an error.
   DiskSnapshot formatted_disk;
+  Duration process_start_time{};
 };
 
 // With several pairs, there is one object for each. They share the simulator and the nodes, but
@@ -92,6 +93,7 @@ class SimulatedCluster {
   void add_nodes(Role role, const std::vector<NodeConfig>& configs);
   void format_node(ClusterNode& node);
   void check_exit(const ClusterNode& node);
+  void record_crash_drain(const ClusterNode& node);
 
   History history_;
   std::optional<Violation> violation_;

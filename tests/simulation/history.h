@@ -2,6 +2,7 @@
 // checkers see nothing else. Records refer to one another by index.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,10 @@ struct HostHistory {
   std::vector<Interval> silences;
 };
 
+// What a later process of a host has reported about the crash log of an epoch. A fence or a primary
+// that commits nothing prevents a drain. No simulated fault explains any other failure.
+enum class DrainResult : uint8_t { none, drained, prevented, failed };
+
 // One epoch of one host. Each time is when a monitor first sent a view that shows the change.
 struct EpochRecord {
   size_t host = 0;
@@ -42,6 +47,7 @@ struct EpochRecord {
   bool is_stop_requested = false;
   bool is_known_to_host = false;     // A monitor has answered a heartbeat of this epoch.
   Duration revocation_time = never;  // See HostEntry::revoked_epoch.
+  DrainResult drain_result = DrainResult::none;
 };
 
 // An operator's override that ended every host epoch, and may have discarded committed data. The
@@ -111,6 +117,26 @@ struct OperationRecord {
   std::vector<CellValue> values;  // What a successful read returned for each cell.
 };
 
+// What the client of a token on single-writer disks has done, up to its first error.
+struct TokenRecord {
+  size_t host = 0;
+  Duration attach_time{};  // When the command was sent.
+  // From the start of a write until the reply to its disk's next flush or open.
+  std::vector<Interval> unsaved_periods;
+  std::vector<Interval> unanswered_opens;
+  // When a command was first sent that can end the attachments of a healthy host, and one that can
+  // end only those of a fenced host.
+  Duration displacement_time = never;
+  Duration second_start_time = never;
+  // Of a successor: the host of its predecessor, from the last successful request there until the
+  // handover's reply.
+  std::optional<size_t> predecessor_host;
+  Interval migration;
+  // From the start of the last successful request for the failed disk until the error.
+  Interval error_period;
+  std::string error_description;
+};
+
 struct Violation {
   std::string promise;  // P1 to P8, an invariant, or "liveness", "fencing" or "error".
   std::string message;
@@ -157,6 +183,7 @@ struct History {
   std::vector<ClientRecord> clients;
   std::vector<ConnectionRecord> connections;  // Ordered by connect_time.
   std::vector<OperationRecord> operations;    // Ordered by start_time.
+  std::vector<TokenRecord> failed_tokens;
   // The store or the volume is smaller than what the workload can write.
   bool is_space_limited = false;
 };

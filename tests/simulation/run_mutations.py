@@ -224,6 +224,13 @@ MUTATIONS = (
         ("attachment",),
     ),
     Mutation(
+        "stale-attachment-after-a-drain",
+        "src/host/nbd/client_registry.cpp",
+        "record->second.position.epoch != drained_epoch",
+        "(record->second.position.epoch != drained_epoch || true)",
+        ("error",),
+    ),
+    Mutation(
         "I6-resumption-after-host-fence",
         "src/host/nbd/client_registry.cpp",
         "revision_.epoch <= evidence->revoked_epoch ||",

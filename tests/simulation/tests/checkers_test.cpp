@@ -208,6 +208,86 @@ TEST_F(Checkers, ErrorNeedsACause) {
   EXPECT_EQ(find_broken_promise(), "none");
 }
 
+// Host 0 stops cleanly at 3 s, and starts its next epoch at 4 s. Its client is refused at 7 s.
+class RefusedReconnect : public Checkers {
+ protected:
+  RefusedReconnect() {
+    history.epochs[0].end_time = 3s;
+    history.epochs[0].is_stop_requested = true;
+    history.epochs.push_back({.host = 0, .epoch = HostEpoch{2}, .start_time = 4s});
+    history.connections.pop_back();
+    history.connections.push_back({0, 7s, 7s, 7s, Outcome::failure});
+  }
+};
+
+TEST_F(RefusedReconnect, IsCausedByARevocationOnlyBeforeTheFirstOpenOfTheEpoch) {
+  EXPECT_EQ(find_broken_promise(), "error");
+  history.epochs[2].revocation_time = 6s;
+  EXPECT_EQ(find_broken_promise(), "none");
+  history.clients.push_back({.host = 0, .start_time = 5s});
+  connect_client(2, 2, 5);
+  EXPECT_EQ(find_broken_promise(), "error");
+}
+
+TEST_F(RefusedReconnect, IsNotCausedByAForeignOpenThatPrecedesTheClient) {
+  history.clients[0].start_time = 1s;
+  history.connections[0].connect_time = history.connections[0].answer_time = 1s;
+  connect_client(1, 1, 0);
+  EXPECT_EQ(find_broken_promise(), "error");
+  connect_client(1, 1, 3);
+  EXPECT_EQ(find_broken_promise(), "none");
+}
+
+// Host 0 is fenced at 5 s. Its attachment last succeeds at 2 s, and fails at 7 s.
+class FailedAttachment : public Checkers {
+ protected:
+  FailedAttachment() { fence_first_host(5); }
+
+  TokenRecord& token =
+      history.failed_tokens.emplace_back(TokenRecord{.attach_time = 1s, .error_period = {2s, 7s}});
+};
+
+TEST_F(FailedAttachment, FenceIsACauseOnlyWithAnUnsavedWriteOrAHandshake) {
+  EXPECT_EQ(find_broken_promise(), "error");
+  token.unsaved_periods = {{1s, 2s}};
+  EXPECT_EQ(find_broken_promise(), "error");
+  token.unsaved_periods = {{2s}};
+  EXPECT_EQ(find_broken_promise(), "none");
+  token.unanswered_opens = {{4s, 6s}};
+  token.unsaved_periods.clear();
+  EXPECT_EQ(find_broken_promise(), "none");
+  token.error_period.start = 6s;  // It has resumed.
+  EXPECT_EQ(find_broken_promise(), "error");
+}
+
+TEST_F(FailedAttachment, CrashIsACauseOnlyIfTheDrainWasPrevented) {
+  token.unsaved_periods = {{2s}};
+  for (const DrainResult result : {DrainResult::drained, DrainResult::failed}) {
+    history.epochs[0].drain_result = result;
+    EXPECT_EQ(find_broken_promise(), "error");
+  }
+  history.epochs[0].drain_result = DrainResult::prevented;
+  EXPECT_EQ(find_broken_promise(), "none");
+}
+
+TEST_F(FailedAttachment, CommandIsACauseOnlyBeforeTheError) {
+  for (Duration* time :
+       {&history.epochs[0].revocation_time, &token.displacement_time, &token.second_start_time}) {
+    *time = 6s;
+    EXPECT_EQ(find_broken_promise(), "none");
+    *time = 8s;
+    EXPECT_EQ(find_broken_promise(), "error");
+  }
+}
+
+TEST_F(FailedAttachment, FenceOfThePredecessorIsACauseOnlyBeforeTheHandover) {
+  token.host = 1;
+  token.predecessor_host = 0;
+  EXPECT_EQ(find_broken_promise(), "none");
+  token.migration.end = 4s;
+  EXPECT_EQ(find_broken_promise(), "error");
+}
+
 // Host 0 fails a write at its epoch bump, at 8 s. The client of host 1 reads those cells before,
 // and its first write is refused.
 class RefusedTakeover : public Checkers {
