@@ -141,6 +141,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 
 - [review](review.md): Faults found by reading the code against the guarantees and invariants
 - [review-attachments](review-attachments.md): Races and faults against attachments, on local clusters
+- [review-changed-tests](review-changed-tests.md): Whether the tests that the ownership rules have changed are as strict as before
 - [review-space](review-space.md): A second reading of late fixes, and an audit of crash consistency
 - [review-old-disks](review-old-disks.md): A second reading of the exact floor, cold starts, store faults and their tests
 - [review-audit](review-audit.md): A second reading of the changes before the final audit

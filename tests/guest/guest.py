@@ -143,13 +143,6 @@ class Guest(GuestShell):
         self.run_monitor_command("migrate-set-parameters", {"max-bandwidth": bandwidth})
         self.run_monitor_command("migrate", address)
 
-    def cancel_migration(self) -> None:
-        self.run_monitor_command("migrate_cancel")
-        wait_until(
-            lambda: bool(self.run_monitor_command("query-migrate")["status"] == "cancelled"),
-            "the migration is cancelled",
-        )
-
     def migrate_to(self, destination: "Guest") -> None:
         """Live-migrates to a QEMU with `-incoming defer`. This QEMU keeps its disk open."""
         self.start_migration(destination, bandwidth=1 << 30)

@@ -161,9 +161,14 @@ def test_backups_of_a_running_guest_restore_its_files(cluster, guests, initramfs
     check_file_system(cluster, "restored")
 
 
-def test_guest_restarts_elsewhere_after_its_host_is_fenced(cluster, guests, initramfs, disk):
+@pytest.mark.parametrize("has_token", [False, True])
+def test_guest_restarts_elsewhere_after_its_host_is_fenced(
+    cluster, guests, initramfs, disk, has_token
+):
+    """Only a guest with a token has unsaved writes in its host's cache."""
     old_host, new_host, third_host = cluster.hosts
-    old_guest = guests.boot_guest(initramfs, get_disk_options(old_host, disk, reconnect_delay=1))
+    export = attach_export(old_host, disk) if has_token else disk
+    old_guest = guests.boot_guest(initramfs, get_disk_options(old_host, export, reconnect_delay=1))
     load = start_load(old_guest)
     load.wait_for_progress(added_count=200)
     old_host.pause_process()
@@ -181,7 +186,8 @@ def test_guest_restarts_elsewhere_after_its_host_is_fenced(cluster, guests, init
 
     def has_been_refused():
         assert_cannot_write(old_guest)
-        return f"process {old_guest.process.pid} is stale" in old_host.read_log()
+        client = f"token {get_token(export)}" if has_token else f"process {old_guest.process.pid}"
+        return f"{client} is stale" in old_host.read_log()
 
     old_guest.process.send_signal(signal.SIGCONT)
     old_host.resume_process()

@@ -2,6 +2,7 @@
 
 import socket
 
+from attachments import attach_export
 from guest import FileLoad, get_disk_options
 from harness import MIB
 from image import (
@@ -43,9 +44,9 @@ def join_ocfs2_cluster(guest, index):
 
 def boot_connected_guests(cluster, guests, initramfs, disk):
     """Returns two guests whose only network is a socket pair between them."""
-    for index, link in enumerate(socket.socketpair()):
+    for index, (host, link) in enumerate(zip(cluster.hosts, socket.socketpair())):
         with link:
-            options = get_disk_options(cluster.hosts[index], disk)
+            options = get_disk_options(host, attach_export(host, disk))
             options += ["-netdev", f"socket,id=link,fd={link.fileno()}", "-device"]
             options += [f"virtio-net-pci,netdev=link,romfile=,mac=52:54:00:00:00:0{index}"]
             guests.start_guest(initramfs, options, descriptors=[link.fileno()])

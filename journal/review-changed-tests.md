@@ -1,0 +1,21 @@
+# Are the changed tests as strict as before?
+
+A model-labelled review of every line that was removed from or changed in `tests/` between 49ed8567 and ecb83cc1, by a model that wrote none of them.
+The reference is [who may write a disk](ownership.md).
+
+| Change | Verdict |
+|---|---|
+| The clients of the fault tests, the simulator and pytest, and `QemuClient`, have names that start with `fencevol` | As strict. They keep the write-back cache: `test_tokens_and_the_clients_of_tests_and_benchmarks_lose_unflushed_writes` checks all but the simulator's, whose mutations need lost writes. They no longer meet the refusal of a QEMU that has its disk from another host; three cluster cases do |
+| Guests with plain names became write-through, without a changed line | **Loosened.** The fenced guest now also runs with a token, and the OCFS2 guests have tokens |
+| The fault tests' successors always run `handover`, and repeat a command that a stop or fence has interrupted | As strict. A write no longer hands a disk over |
+| The simulator's VM detaches with a reason, and reads before its handover; its snapshots have 8 regions instead of 2 | Stricter |
+| Tests of plain migrations, `--from plain` and flash devices are deleted, with the expected failures of K31, K419 and K780 | Justified: tests of the refusals replace them. The ext4 guest has lost its cancelled migration; `test_aborted_migration_leaves_the_source_running` has one |
+| A successor's read or flush, not its write, detects a lost owner; a successor resumes; a restore needs `--saved` | As strict, by the new rules |
+| A token's stale disks may name either reason | Justified: one stale disk makes the others stale |
+| Orphans of a lost lock may be refused by a new message, and one test opens with a read | As strict. Every plain write fails there now, and a new test has the write |
+| K30 and K311 have become K1120 and K1121; K33 expects `EIO`; K560 must pass | Justified. K33's block is not in the copy |
+| `test_fence_waits_for_a_journal_block_that_the_peer_may_have` has fence timeouts of 80 s | As strict. They keep an automatic fence from preceding the damage; the command's fence must still wait |
+| A dirty bitmap lists a whole trimmed extent | As strict: an exact expectation, which K910 needs |
+| Two `RepeatedResets` cases choose their disk's shard; the drain's refusal names the fence; a spare is `unusable`; LUKS headers come from cryptsetup; the hook is a copy | As strict. No limit, timeout or seed has changed |
+
+The review did not run the OpenStack and libvirt tests, and did not judge new tests.
