@@ -20,4 +20,4 @@ clones, the owners, the other entries, and the damaged pages.
 ## Limits
 
 - In a pair with any template, the holes of a recovered disk's oldest layer are lost data, even if that disk was no clone.
-- If every entry with a layer record is lost, nothing shows that the recovered disks were layers, and their holes read as zeros.
+- If several entries are lost, nothing shows whether they were layers of one disk. Each returns as a disk, and its holes are lost data (K1312).

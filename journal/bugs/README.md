@@ -468,6 +468,8 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1012](K1012-exclusive-size-and-lost-blocks.md): `check` does not list a lost data block, and `EXCLUSIVE` is too small after a rollback
 - [K1141](K1141-settlement-deletes-the-only-current-copy.md): A settlement deletes the source beside an earlier disk of its name
 - [K1140](K1140-interrupted-repair-frees-a-template.md): A repair repeats entries, and can free a deleted template
+- [K1311](K1311-restore-after-zero-lost.md): `attach --after` accepts a disk that `--zero-lost` has changed
+- [K1312](K1312-all-layered-entries-lost.md): After the loss of all layered entries, a recovered disk reads zeros
 - [K1170](K1170-snapshot-of-a-restored-duplicate.md): A snapshot's export comes from a restored duplicate, or waits for other pairs
 - [K1171](K1171-repair-unchecks-a-pair.md): `check --repair` makes a healthy pair's names unchecked
 - [K1172](K1172-zeroed-snapshot-stays-a-base.md): After `--zero-lost`, incremental backups differ from their snapshot

@@ -6,6 +6,7 @@ import nbd
 import pytest
 
 import store_damage
+from attachments import attach_disks, run_on_host, run_refused
 from clients import (
     QemuClient,
     assert_refused_after_reconnect,
@@ -178,6 +179,17 @@ def test_lost_map_block_loses_only_its_range(cluster):
         assert report["zeroed_ranges"] == [zeroed] and report["lost_ranges"] == []
         assert handle.pread(8 * KIB, 0) == b"\6" * 4 * KIB + bytes(4 * KIB)
     delete_all_disks(cluster)
+
+
+def test_zeroing_of_lost_data_refuses_the_restore_of_a_saved_vm(cluster):
+    host = cluster.hosts[0]
+    token = attach_disks(host, "victim", "other")
+    run_on_host(host, "detach", "--saved", token)
+    host.restart_process()
+    corrupt_blocks(cluster.targets, IS_VICTIM_MAP)
+    cluster.run_cli("check", "--repair", "--zero-lost", "victim", "other")
+    assert "has since been changed" in run_refused(host, "attach", "--after", token, "victim")
+    attach_disks(host, "--after", token, "other")  # It had no lost data.
 
 
 def test_export_salvages_the_readable_ranges(cluster):

@@ -199,6 +199,15 @@ struct DiskHeader {
   const HostEntry* find_owner_host(const View& view) const {
     return attachments.is_attached ? view.find_host(attachments.owner.host) : nullptr;
   }
+  // Returns whether the header has changed.
+  bool clear_restore_point() {
+    if (attachments.restore_point.tokens.empty()) {
+      return false;
+    }
+    attachments.restore_point = {};
+    ++writer.revision;
+    return true;
+  }
   void count_open(HostId host) {
     if (std::exchange(last_opener, host) != host) {
       last_foreign_open = open_count;

@@ -108,8 +108,9 @@ class RepairTest : public testing::Test, public RepairFixture {
   }
 
   // Gives the victim the header of a release that stored no copy of the catalog entry.
-  void erase_entry_copy() {
-    Bytes& header = logs[0]->get_blocks().at(get_header_block(victim_id));
+  void erase_entry_copy() { erase_entry_copy(victim_id); }
+  void erase_entry_copy(uint64_t disk_id) {
+    Bytes& header = logs[0]->get_blocks().at(get_header_block(disk_id));
     std::fill(header.begin() + metadata_header_size + entry_copy_offset, header.end(), 0);
   }
 };
@@ -254,6 +255,17 @@ TEST_F(RepairTest, ADiskWithoutACopyOfItsEntryReturnsUnderANewName) {
   expect_deletion_frees_everything();
 }
 
+TEST_F(RepairTest, SeveralDisksWithoutACopyOfTheirEntriesLoseNoData) {
+  const std::vector<DiskInfo> disks = list_disks(0);
+  restart_hosts();
+  for (const DiskInfo& disk : disks) {
+    erase_entry_copy(disk.id);
+    lose_block(get_catalog_block(disk.name));
+  }
+  EXPECT_EQ(repair_and_check(), Ranges{});
+  EXPECT_EQ(list_disks(1).size(), 2);
+}
+
 TEST_F(RepairTest, TheCopyOfAnEntryIsAddedAndFollowsEveryChange) {
   const auto expect_entry_is_rebuilt = [this](const std::string& name, uint64_t size) {
     restart_hosts();
@@ -307,17 +319,29 @@ TEST_F(RepairTest, AnIncompleteHeaderKeepsItsSettingsAndExceedsItsCounters) {
   EXPECT_TRUE(repaired.former_pairs.has_pair(PairIndex{3}));
 }
 
+// The two maps could also be a layer and its parent, so their holes need `zeroed_disks`.
 TEST_F(RepairTest, TheLossOfAllBlocksButTheMapsLosesNoData) {
   for (const auto& [block, data] : logs[0]->get_blocks()) {
     if (!is_mirror_block(block) && get_block_kind(block) != BlockKind::map) {
       lose_block(block);
     }
   }
-  EXPECT_EQ(repair_and_check(), Ranges{});
+  ASSERT_TRUE(run_repair(0, {list_damaged_blocks()}));
+  EXPECT_EQ(check_metadata(0).problems, std::vector<std::string>());
   std::set<std::optional<uint8_t>> values;
-  for (const DiskInfo& disk : list_disks(1)) {
-    values.insert(read_value(open_disk(1, disk.name), map_block_span));
+  for (const DiskInfo& info : list_disks(1)) {
+    DiskHandle& disk = open_disk(1, info.name);
+    const std::optional<uint8_t> value = read_value(disk, map_block_span);
+    values.insert(value);
+    for (uint64_t extent = 0; extent <= written_extent_count; ++extent) {
+      EXPECT_EQ(read_value(disk, extent * extent_size),
+                extent < written_extent_count ? value : std::nullopt);
+    }
+    ASSERT_TRUE(run_repair(0, {.zeroed_disks = {info.name}}));
+    EXPECT_EQ(read_value(disk, 0), value);
+    EXPECT_EQ(read_value(disk, written_extent_count * extent_size), 0);
   }
+  EXPECT_EQ(repair_and_check(), Ranges{});
   EXPECT_EQ(values, (std::set<std::optional<uint8_t>>{victim_value, other_value}));
   expect_deletion_frees_everything();
 }

@@ -387,6 +387,15 @@ TEST_F(SnapshotRepairTest, ADiskWhoseHeadIsLostTooDoesNotReadAsASnapshot) {
   expect_deletion_of_all_frees_everything();
 }
 
+TEST_F(SnapshotRepairTest, TheLossOfAllLayeredEntriesTurnsNoDataIntoZeros) {
+  restart_hosts();
+  lose_entries({{"a", base_id}, {fmt::format("/{}@1", base_id), head_id}});
+  EXPECT_EQ(repair_and_list_losses().size(), 2);
+  ASSERT_EQ(check_metadata(0).problems, Names{});
+  EXPECT_EQ(read_recovered_disks(), (std::multiset<Values>{{2, -1, -1}, {1, 1, 1}}));
+  expect_deletion_of_all_frees_everything();
+}
+
 TEST_F(SnapshotRepairTest, ARunningCloneKeepsTheLayerOfATemplateThatHasLostItsEntry) {
   replace_template_by_clone();
   DiskHandle& clone = open_disk(1, "b");

@@ -395,11 +395,8 @@ Task<Result<JournalPosition>> Catalog::move_entry(BlockIndex source, BlockIndex 
   }
   const auto old_entry = find_by_id(old_page->value, entry.id);
   // A saved VM refers to its disks by name.
-  if (DiskHeader& value = header->value;
-      old_entry->name != entry.name && !value.attachments.restore_point.tokens.empty()) {
-    value.attachments.restore_point = {};
-    ++value.writer.revision;
-    write_header(transaction, header->pin, value);
+  if (old_entry->name != entry.name && header->value.clear_restore_point()) {
+    write_header(transaction, header->pin, header->value);
   }
   if (source == destination) {
     *old_entry = entry;

@@ -204,8 +204,10 @@ Task<Status> CatalogRepair::scan_pool(uint32_t pool) {
     if (!size) {
       co_return forward_error(size);
     }
-    lost_slots_[used.slot] = {
-        .id = used.header.id, .map_size = *size, .is_open = used.header.is_in_use};
+    lost_slots_[used.slot] = {.id = used.header.id,
+                              .map_size = *size,
+                              .is_open = used.header.is_in_use,
+                              .predates_layers = used.state == BlockState::intact};
   }
   co_return {};
 }

@@ -176,16 +176,19 @@ Task<Status> EntryRestoration::restore_entry(DerivedEntry derived) {
     }
     store_.replace_value(pool->pin, SlotPool::make_substitute(0));
   }
+  const char* caveat = "";
+  if (derived.is_head_unknown) {
+    caveat = ", and its data is in other recovered disks";
+  } else if (derived.may_be_older_layer) {
+    caveat = ", and it may be only an older layer of another recovered disk";
+  }
   report_.actions.push_back(entry.is_deleted
                                 ? fmt::format("returned layer {} of disk {} to the catalog; if it "
                                               "was a snapshot, that name is lost",
                                               entry.id, entry.get_owner_id())
                                 : fmt::format("returned disk {} to the catalog as '{}' with {} "
                                               "bytes; its name and exact size are lost{}",
-                                              entry.id, entry.name, entry.size,
-                                              derived.is_head_unknown
-                                                  ? ", and its data is in other recovered disks"
-                                                  : ""));
+                                              entry.id, entry.name, entry.size, caveat));
   co_return co_await catalog_.restore_entry(entry);
 }
 

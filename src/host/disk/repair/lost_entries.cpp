@@ -102,19 +102,31 @@ void derive_head(const LayerGraph& graph, bool is_other_layer_lost, DerivedEntry
   }
 }
 
+bool is_slot_used(const LostSlot& slot) {
+  return slot.is_open || slot.map_size != 0;
+}
+
+bool may_be_layer(const LostSlot& slot) {
+  return is_slot_used(slot) && !slot.predates_layers;
+}
+
 // Returns nothing for a slot that has no data, and that nothing uses.
 std::optional<DerivedEntry> derive_entry(const LayerGraph& graph, const LostSlot& slot,
                                          const std::vector<LostSlot>& slots) {
   const bool is_needed = graph.is_needed(slot.id);
-  const bool is_disk = !is_needed && !is_owner(graph, slot) && (slot.is_open || slot.map_size != 0);
+  const bool is_disk = !is_needed && !is_owner(graph, slot) && is_slot_used(slot);
   if (!is_disk && !is_needed && !is_owner(graph, slot) && !slot.is_in_open_chain) {
     return std::nullopt;
   }
   const uint64_t size = std::max<uint64_t>(find_layer_size(graph, slot), is_disk ? extent_size : 0);
   DerivedEntry derived{{.id = slot.id, .size = size}};
   CatalogEntry& entry = derived.entry;
+  // No other entry shows that two lost slots were a layer and its parent.
+  derived.may_be_older_layer =
+      is_disk && may_be_layer(slot) && std::ranges::count_if(slots, may_be_layer) > 1;
   const auto has_layer = [](const auto& element) { return element.second.layer.has_value(); };
-  if (is_disk && std::ranges::none_of(graph.get_entries(), has_layer)) {
+  if (is_disk && !derived.may_be_older_layer &&
+      std::ranges::none_of(graph.get_entries(), has_layer)) {
     return derived;
   }
   // P8: the slot of an entry with a LayerRecord is not reused while an open chain has it.

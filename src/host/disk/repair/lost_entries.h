@@ -11,6 +11,8 @@ struct LostSlot {
   uint64_t map_size = 0;  // The end of its last map block that is not empty.
   bool is_open = false;   // A client uses it as a disk, or its header says that it is in use.
   bool is_in_open_chain = false;
+  // Its header is intact, and was written by a release without entry copies and without layers.
+  bool predates_layers = false;
 };
 
 struct DerivedEntry {
@@ -19,6 +21,8 @@ struct DerivedEntry {
   bool is_parent_unknown = false;
   // `entry` is a disk without a head, so all of its data is lost.
   bool is_head_unknown = false;
+  // `entry` becomes a disk, but may have been the parent of another lost entry.
+  bool may_be_older_layer = false;
 };
 
 struct DerivedCatalog {

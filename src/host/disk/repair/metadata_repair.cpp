@@ -314,9 +314,9 @@ Task<Status> MetadataRepair::accept_disk(std::string name, Cancellation cancella
   co_return {};
 }
 
-// C11: the snapshot will differ from its copies, so it can be no base of a backup. It ignores a
-// disk.
-Task<Status> MetadataRepair::mark_snapshot_unverified(std::string name) {
+// The content of `name` will differ from the one that a saved VM expects. C11: a snapshot will also
+// differ from its copies, so it can be no base of a backup.
+Task<Status> MetadataRepair::record_content_change(std::string name) {
   AdvisoryLockGuard lock;
   LayerChain chain;
   const auto layers = co_await lock_layers(lock, chain, name);
@@ -324,8 +324,13 @@ Task<Status> MetadataRepair::mark_snapshot_unverified(std::string name) {
     co_return forward_error(layers);
   }
   Result<CatalogEntry> entry = co_await catalog_.find_export(name);
-  if (!entry || !entry->is_snapshot()) {
-    co_return entry.map([](const CatalogEntry&) {});
+  if (!entry) {
+    co_return forward_error(entry);
+  }
+  const auto header = co_await catalog_.update_header(
+      entry->id, [](DiskHeader& value) { value.clear_restore_point(); });
+  if (!header || !entry->is_snapshot()) {
+    co_return header.map([](const DiskHeader&) {});
   }
   entry->layer->volume_epoch = UINT64_MAX;  // No view has it.
   co_return co_await catalog_.update_entry(*entry);
@@ -357,7 +362,7 @@ Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& name
   // The zeroing for one name changes the layers of the others too.
   for (const LostData& lost : findings->report.lost_data) {
     if (is_selected(lost.disk_name)) {
-      if (Status status = co_await mark_snapshot_unverified(lost.disk_name); !status) {
+      if (Status status = co_await record_content_change(lost.disk_name); !status) {
         co_return status;
       }
     }

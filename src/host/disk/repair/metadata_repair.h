@@ -41,7 +41,7 @@ class MetadataRepair {
   Task<Result<std::vector<CatalogEntry>>> lock_layers(AdvisoryLockGuard& lock, LayerChain& chain,
                                                       std::string name);
   Task<Status> accept_disk(std::string name, Cancellation cancellation, RepairReport& report);
-  Task<Status> mark_snapshot_unverified(std::string name);
+  Task<Status> record_content_change(std::string name);
   Task<Status> zero_lost_data(const std::vector<std::string>& names, Cancellation cancellation,
                               RepairReport& report);
 
