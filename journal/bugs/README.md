@@ -466,6 +466,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K920](K920-repair-clears-settings.md): A header's repair silently clears write-through and the limits
 - [K921](K921-unverified-data-stays-unreadable.md): Unverified data of a deleted template cannot be accepted
 - [K1012](K1012-exclusive-size-and-lost-blocks.md): `check` does not list a lost data block, and `EXCLUSIVE` is too small after a rollback
+- [K1013](K1013-stopped-memory-holder.md): A stopped `memory-holder` outlives its cluster
 - [K1141](K1141-settlement-deletes-the-only-current-copy.md): A settlement deletes the source beside an earlier disk of its name
 - [K1140](K1140-interrupted-repair-frees-a-template.md): A repair repeats entries, and can free a deleted template
 - [K1311](K1311-restore-after-zero-lost.md): `attach --after` accepts a disk that `--zero-lost` has changed

@@ -20,3 +20,15 @@ def test_holder_has_no_file_of_the_target_and_ends_with_it(unstarted_cluster, si
     assert "io_uring" in Path(f"/proc/{holder_pid}/maps").read_text()
     target.stop_process(signal_number)
     wait_until(lambda: get_thread_states(holder_pid) <= {"Z", "X"}, "the holder has exited")
+
+
+def test_stopped_holder_ends_with_its_target(unstarted_cluster):
+    unstarted_cluster.start_cluster(host_count=1)
+    target = unstarted_cluster.targets[0]
+    pid = target.get_pid()
+    (holder_pid,) = map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
+    wait_until(lambda: os.listdir(f"/proc/{holder_pid}/fd") == ["0"], "it has only its pipe")
+    os.kill(holder_pid, signal.SIGSTOP)
+    wait_until(lambda: get_thread_states(holder_pid) == {"T"}, "the holder has stopped")
+    target.kill_process()
+    wait_until(lambda: get_thread_states(holder_pid) <= {"Z", "X"}, "the holder has exited")

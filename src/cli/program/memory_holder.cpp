@@ -56,6 +56,7 @@ FENCEVOL_UNINSTRUMENTED void unmap_rings() {
 
 FENCEVOL_UNINSTRUMENTED int wait_for_parent_exit(void* read_end) {
   ::syscall(SYS_prctl, PR_SET_NAME, "memory-holder");
+  ::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGCONT);  // A stopped holder would never exit.
   char byte = 0;
   if (::syscall(SYS_dup3, *static_cast<int*>(read_end), STDIN_FILENO, 0) == STDIN_FILENO &&
       ::syscall(SYS_close_range, STDIN_FILENO + 1, ~0U, 0) == 0) {
