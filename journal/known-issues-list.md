@@ -9,3 +9,9 @@ and lets an operator find a symptom. The second was chosen; a row can therefore 
 **Ids.** K1200 to K1299 are the bugs that were known only from reading or from earlier runs. A bug that had the cause of an existing row was
 merged into it: fences under overload and the outages of `pair balance` into K730, the stall of `check` into K980, the unexplained unlocks into K830,
 the main job's backlog into K740, and the emptied pair into K969.
+
+**Expected failures.** An unexpected pass fails CI, so each test must show its bug on an overloaded machine too. A hang is judged by a short timeout, which
+load can only confirm. A race is repeated on up to ten new clusters, and a stall is measured in the host's processor time. Each test was also run once without
+its trigger. That exposed a wrong first version of K970's test: it tore the batch with zeros, which the store takes for damage even without a bad sector.
+K981 and K984 need thousands of disks or extents, and K986 a client that is faster than a link, so they have none.
+A test of K985's refused trim showed the bug in only about half of its attempts of 11 s, and was not kept.

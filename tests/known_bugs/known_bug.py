@@ -1,6 +1,7 @@
 """Expected failures for the bugs of docs/known-issues.md, and requests with a timeout."""
 
 import time
+from collections.abc import Callable
 from typing import Any
 
 import nbd
@@ -23,6 +24,13 @@ def expect_bug(bug_id: str) -> Any:
 def report_bug_if(has_occurred: object, description: str) -> None:
     if has_occurred:
         raise KnownBugError(description)
+
+
+def is_true_within(predicate: Callable[[], object], timeout: float) -> bool:
+    try:
+        return bool(wait_until(predicate, "the predicate is true", timeout))
+    except TimeoutError:
+        return False
 
 
 def is_start_blocked(cluster: Cluster, reason: str, timeout: str) -> bool:

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "host/host_admin.h"
+#include "known_bugs/known_bug.h"
 #include "runtime/loop/concurrency.h"
 #include "simulation/tests/pair_scenario.h"
 
@@ -299,6 +300,24 @@ TEST_F(PairRouting, IdleHostStaysOnlyInItsHomePairAndRejoinsAtTheNextOpen) {
     }
   }
   EXPECT_EQ(get_host(0).process->get_loops().size(), 2);
+}
+
+TEST_F(PairRouting, ForceThatLosesNothingIsNoRollbackAfterAnIdleLeave) {
+  SimulatedCluster& pair = cluster.get_pair(1);
+  ASSERT_EQ(save_blocks(open_client(0, 1)), Outcome::success);
+  simulator.run_for(62s);
+  ClusterNode& target = cluster.get_node(Role::target, targets_per_pair);
+  target.machine.cut_power();
+  cluster.get_node(Role::target, targets_per_pair + 1).machine.cut_power();
+  cluster.start_node(target);
+  simulator.run_for(4s);
+  pair.get_observer().allow_rollback(never);
+  const auto shards = simulator.run_task(
+      force_primary(pair.get_controller_loop(), pair.get_config(), target.get_name()));
+  ASSERT_TRUE(shards) << shards.error().message;
+  simulator.run_for(10s);
+  expect_bug("K968", !pair.get_history().rollbacks.empty(),
+             "a running host that has left the pair counts as one that cannot answer");
 }
 
 TEST_F(PairRouting, OpenDuringALeaveWaitsForTheNextMembership) {

@@ -1,0 +1,101 @@
+"""One client takes a node's processor or memory, or escapes its limit."""
+
+import os
+import select
+from pathlib import Path
+
+import nbd
+
+from clients import RawClient, connect_handle, encode_request, open_disk
+from harness import GIB, MIB
+from known_bug import (
+    BLOCK_SIZE,
+    expect_bug,
+    is_true_within,
+    report_bug_if,
+    start_saved_write,
+    wait_for_reply,
+)
+from slow_clusters import LONG_TIMEOUTS
+
+BLOCK = nbd.Buffer.from_bytearray(bytearray(b"\1" * BLOCK_SIZE))
+COMMAND_TRIM = 4
+REPLY_SIZE = 16
+TRIM_COUNT = 4096
+SNAPSHOT_COUNT = 30
+
+
+def create_snapshots(cluster, disk):
+    for index in range(SNAPSHOT_COUNT):
+        cluster.run_cli("snapshot", "create", f"{disk}@{index}")
+
+
+def read_main_thread_cpu_seconds(node):
+    pid = node.get_pid()
+    fields = Path(f"/proc/{pid}/task/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+@expect_bug("K980")
+def test_pipelined_trims_do_not_stall_another_disk(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
+    host, disk = cluster.hosts[0], cluster.create_disk(4 * GIB)
+    create_snapshots(cluster, disk)
+    neighbor = connect_handle(host, cluster.create_disk())
+    neighbor.pread(BLOCK_SIZE, 0)
+    request = encode_request(COMMAND_TRIM, 0, 4 * GIB - BLOCK_SIZE)
+    with RawClient(host) as client:
+        client.open_export(disk)
+        client.socket.sendall(request)
+        assert client.receive_error() == 0
+        host.pause_process()  # It then receives all requests at once.
+        client.socket.sendall(request * TRIM_COUNT)
+        start_seconds = read_main_thread_cpu_seconds(host)
+        host.resume_process()
+        max_seconds, unread_size = 0, REPLY_SIZE * TRIM_COUNT
+        while unread_size > 0:
+            if select.select([client.socket], [], [], 0)[0]:
+                unread_size -= len(client.socket.recv(unread_size))
+            neighbor.pread(BLOCK_SIZE, 0)
+            end_seconds = read_main_thread_cpu_seconds(host)
+            max_seconds, start_seconds = max(max_seconds, end_seconds - start_seconds), end_seconds
+    report_bug_if(max_seconds > 0.1, f"a cached read has waited for {max_seconds} s of CPU time")
+
+
+@expect_bug("K983")
+def test_unread_bitmap_replies_do_not_exceed_the_memory_of_a_host(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
+    host, disk = cluster.hosts[0], cluster.create_disk(16 * MIB)
+    create_snapshots(cluster, disk)
+    with open_disk(host, disk) as writer:
+        for offset in range(0, 16 * MIB, 2 * BLOCK_SIZE):
+            writer.aio_pwrite(BLOCK, offset, completion=lambda _: 1)
+        while writer.aio_in_flight():
+            writer.poll(-1)
+    cluster.run_cli("snapshot", "create", f"{disk}@newest")
+    reader = nbd.NBD()
+    for index in range(SNAPSHOT_COUNT):
+        reader.add_meta_context(f"qemu:dirty-bitmap:{index}")
+    reader.connect_uri(host.get_uri(f"{disk}@newest"))
+    max_size = host.read_memory_size() + 160 * MIB  # The cache, and 128 MiB.
+    host.pause_process()
+    for _ in range(256):
+        reader.aio_block_status(16 * MIB, 0, lambda *_: 0)
+    host.resume_process()
+    is_exceeded = is_true_within(lambda: host.read_memory_size() > max_size, timeout=100)
+    report_bug_if(is_exceeded, f"the host has memory_size={host.read_memory_size()}")
+
+
+@expect_bug("K1014")
+def test_rate_limit_applies_to_a_client_that_reconnects(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    cluster.run_cli("disk", "set", disk, "--bandwidth-limit", "64K")
+    for _ in range(3):
+        with open_disk(host, disk) as handle:
+            if not wait_for_reply(handle, start_saved_write(handle, 0, 8 * MIB), timeout=30):
+                return
+    report_bug_if(True, "24 MiB were written within 90 s, at a limit of 64 KiB/s")

@@ -1,0 +1,112 @@
+"""Clients become stale, or lose their disk, although they have lost no write."""
+
+import signal
+import time
+
+import nbd
+
+from attachments import attach_disks, attach_export, get_states, get_token
+from clients import connect_handle
+from harness import FENCEVOL, run_command, wait_until
+from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
+from slow_clusters import (
+    COMMIT_DELAY_MS,
+    LONG_TIMEOUTS,
+    repeat_on_new_clusters,
+    set_pair_faults,
+    start_command,
+    start_with_shim,
+)
+from test_unbounded_waits import start_move
+
+
+@expect_bug("K947")
+def test_clean_stop_of_the_source_during_an_attach_permits_the_handover():
+    def run_attempt(cluster):
+        cluster.start_cluster(host_count=3, settings=LONG_TIMEOUTS)
+        source, destination, reader_host = cluster.hosts
+        root_disk, shared_disk = cluster.create_disk(), cluster.create_disk(is_shared=True)
+        token = attach_disks(source, root_disk, shared_disk)
+        writer = connect_handle(source, f"/{token}/{shared_disk}")
+        writer.pwrite(bytes(BLOCK_SIZE), 0, nbd.CMD_FLAG_FUA)
+        reader = connect_handle(reader_host, root_disk)
+        reader_host.pause_process()  # The attach of the root disk waits for each reader's host.
+        options = ["--socket", destination.socket_path]
+        with start_command("attach", *options, "--from", token, root_disk, shared_disk) as attach:
+            time.sleep(1)
+            source.send_signal(signal.SIGTERM)
+            time.sleep(1)
+            reader_host.resume_process()
+            successor = attach.communicate()[0].strip()
+        wait_until(lambda: source.get_pid() is None, f"{source.name} has exited")
+        reader.shutdown()
+        if attach.returncode == 0:
+            handover = run_command(FENCEVOL, "handover", *options, successor, check=False)
+            report_bug_if("became stale first" in handover.stderr, handover.stderr)
+
+    repeat_on_new_clusters(run_attempt)
+
+
+@expect_bug("K949")
+def test_reader_of_a_crashed_host_resumes_after_a_move(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(pair_count=2, settings=["target_timeout=60s"])
+    host = cluster.hosts[1]
+    cluster.run_cli("disk", "create", "base", "--size", "1M", "--pair", 0)
+    token = attach_disks(host, "--read-only", "base")
+    host.kill_process()
+    cluster.run_cli("disk", "move", "base", "--pair", 1)
+    host.start_process()
+    try:
+        connect_handle(host, f"/{token}/base").shutdown()
+    except nbd.Error:
+        report_bug_if(get_states(host, token) == {"base": "stale"}, "the attachment is stale")
+        raise
+
+
+@expect_bug("K951")
+def test_close_by_the_library_keeps_a_shared_attachment(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
+    host = cluster.hosts[0]
+    export = attach_export(host, cluster.create_disk(is_shared=True))
+    command = [FENCEVOL, "bit", "set", "--socket", host.socket_path, export]
+    run_command(*command, 0)
+    result = run_command(*command, 1, check=False)
+    report_bug_if("stale" in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
+@expect_bug("K1009")
+def test_clean_stop_during_the_commit_of_a_move_reserves_the_disk():
+    def run_attempt(cluster):
+        shim = start_with_shim(cluster, host_count=2, pair_count=2)
+        host = cluster.hosts[0]
+        cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
+        attach_disks(host, "vm")
+        set_pair_faults(shim, 0, disk_delay_ms=COMMIT_DELAY_MS)
+        with start_move(cluster, host, "vm", "move.commit_started"):
+            pid = host.send_signal(signal.SIGTERM)
+            set_pair_faults(shim, 0)
+            wait_until(lambda: host.get_pid() != pid, f"{host.name} has exited")
+        command = [FENCEVOL, "attach", "--socket", cluster.hosts[1].socket_path, "vm"]
+        is_attached = run_command(*command, check=False).returncode == 0
+        report_bug_if(is_attached, "another host has attached the disk of the stopped host")
+
+    repeat_on_new_clusters(run_attempt)
+
+
+@expect_bug("K1242")
+def test_writer_of_a_shared_disk_reconnects_after_a_broken_connection(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    export = attach_export(host, disk)
+    handle = connect_handle(host, export)
+    handle.pwrite(bytes(BLOCK_SIZE), 0, nbd.CMD_FLAG_FUA)
+    del handle  # Closes the socket without NBD_CMD_DISC.
+    try:
+        connect_handle(host, export).shutdown()
+    except nbd.Error:
+        report_bug_if(get_states(host, get_token(export)) == {disk: "stale"}, "it is stale")
+        raise

@@ -1,0 +1,91 @@
+"""Commands and requests fail without a need, or succeed without an effect."""
+
+import os
+import shutil
+
+import nbd
+import pytest
+
+from clients import connect_handle, run_qemu_io
+from harness import MIB, run_command
+from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
+from loop_device import attach_loop_device
+from slow_clusters import LONG_TIMEOUTS
+from store_damage import corrupt_blocks
+from store_files import create_sparse_file
+from test_rolling_upgrade import NEXT_FENCEVOL
+from test_second_starts import Vm
+
+
+@expect_bug("K982")
+def test_zeroing_overwrites_a_corrupt_block(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=[*LONG_TIMEOUTS, "target.cache_size=0"])
+    disk = cluster.create_disk()
+    run_qemu_io(cluster.hosts[0], disk, "write -P 7 0 4k", "flush", "write -P 1 1M 1M")
+    cluster.hosts[0].stop_process()
+    corrupt_blocks(cluster.targets, lambda block: block == b"\7" * BLOCK_SIZE)
+    handle = connect_handle(cluster.hosts[1], disk)
+    with pytest.raises(nbd.Error, match="Input/output error"):
+        handle.pread(BLOCK_SIZE, 0)
+    try:
+        handle.zero(MIB, 0, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA)
+    except nbd.Error as error:
+        report_bug_if(error.errno == "EIO", "the target has read the block that it overwrites")
+        raise
+
+
+@pytest.fixture
+def xfs_directory(tmp_path):
+    """A mounted XFS of the minimum size."""
+    if os.geteuid() != 0:
+        pytest.skip("a mount needs root")
+    image, directory = create_sparse_file(tmp_path / "image", 300 * MIB), tmp_path / "xfs"
+    directory.mkdir()
+    run_command("mkfs.xfs", "-q", image)
+    with attach_loop_device(image) as device:
+        if (result := run_command("mount", device, directory, check=False)).returncode != 0:
+            pytest.skip(result.stderr)
+        try:
+            yield directory
+        finally:
+            run_command("umount", directory)
+            image.unlink()
+
+
+@expect_bug("K1008")
+def test_store_grows_on_xfs_if_the_added_space_is_free(xfs_directory, unstarted_cluster):
+    cluster = unstarted_cluster
+    settings = [*LONG_TIMEOUTS, f"target-1:data_directory={xfs_directory / 'data'}"]
+    cluster.start_cluster(host_count=1, settings=settings)
+    cluster.stop_cluster()
+    filler_size = shutil.disk_usage(xfs_directory).free - 48 * MIB
+    run_command("fallocate", "--length", filler_size, xfs_directory / "filler")
+    cluster.replace_config_text('store_size = "64M"', 'store_size = "80M"')
+    result = cluster.try_cli("target", "grow", "target-1")
+    report_bug_if("No space left" in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
+@expect_bug("K1010")
+def test_disk_of_a_plain_vm_moves_after_a_restart_of_its_host(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, pair_count=2, settings=LONG_TIMEOUTS)
+    host = cluster.hosts[0]
+    cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
+    with Vm(host, "vm") as vm:
+        assert vm.run_request("write -f -P 1 0 4k")
+        host.restart_process()
+        assert vm.run_request("write -f -P 2 0 4k")
+        result = cluster.try_cli("disk", "move", "vm", "--pair", 1)
+    report_bug_if("disk release" in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
+@expect_bug("K1014")
+def test_finalize_fails_if_no_node_has_the_new_release(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
+    command = [NEXT_FENCEVOL, "--config", cluster.config_path, "upgrade", "finalize"]
+    result = run_command(*command, check=False)
+    report_bug_if(result.returncode == 0, result.stdout)

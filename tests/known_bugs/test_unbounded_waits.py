@@ -1,0 +1,169 @@
+"""Requests and commands wait for something that they do not need, and nothing ends the wait."""
+
+import contextlib
+import signal
+import socket
+import subprocess
+import sys
+
+import nbd
+
+from attachments import attach_disks
+from clients import connect_handle, run_qemu_io
+from harness import MIB, wait_until
+from known_bug import (
+    BLOCK_SIZE,
+    expect_bug,
+    is_true_within,
+    report_bug_if,
+    start_saved_write,
+    wait_for_reply,
+)
+from slow_clusters import (
+    COMMIT_DELAY_MS,
+    LONG_TIMEOUTS,
+    is_timed_out,
+    repeat_on_new_clusters,
+    set_pair_faults,
+    start_command,
+    start_with_shim,
+)
+from test_monitoring import fetch_metrics, get_values
+
+OPENER_SOURCE = """
+import socket, sys
+socket.socket(fileno=int(sys.argv[1])).connect(sys.argv[2])
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+@contextlib.contextmanager
+def start_move(cluster, host, disk, code_path):
+    """Starts a move to pair 1, and yields its process once `host` has reached `code_path` in it."""
+    with start_command("--config", cluster.config_path, "disk", "move", disk, "--pair", 1) as move:
+        wait_until(
+            lambda: get_values(fetch_metrics(host), "fencevol_code_path_total", f'"{code_path}"'),
+            f"{host.name} reaches {code_path}",
+        )
+        yield move
+
+
+def connect_through_exiting_process(host, disk):
+    """Returns a handle whose connection was opened by a process that has since exited."""
+    descriptor = socket.socket(socket.AF_UNIX).detach()
+    command = [sys.executable, "-c", OPENER_SOURCE, str(descriptor), host.socket_path]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=[descriptor]
+    ) as opener:
+        opener.stdout.readline()
+        handle = nbd.NBD()
+        handle.set_export_name(disk)
+        handle.connect_socket(descriptor)
+        handle.pwrite(bytes(BLOCK_SIZE), 0, nbd.CMD_FLAG_FUA)
+    return handle
+
+
+def prepare_slow_move(cluster):
+    """Afterwards, a move of the disk `large` runs on host-1, and takes over two minutes."""
+    shim = start_with_shim(cluster, host_count=2, pair_count=2)
+    for disk in ("small", "large"):
+        cluster.run_cli("disk", "create", disk, "--size", "16M", "--pair", 0)
+    run_qemu_io(cluster.hosts[1], "large", "write -P 1 0 16M")
+    attach_disks(cluster.hosts[1], "large")
+    set_pair_faults(shim, 1, disk_bytes_per_second=MIB // 8)
+
+
+@expect_bug("K965")
+def test_disk_moves_with_a_connection_whose_opener_has_exited():
+    def run_attempt(cluster):
+        shim = start_with_shim(cluster, host_count=1, pair_count=2)
+        host = cluster.hosts[0]
+        cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
+        handle = connect_through_exiting_process(host, "vm")
+        set_pair_faults(shim, 1, disk_delay_ms=COMMIT_DELAY_MS // 5)
+        with start_move(cluster, host, "vm", "move.commit_started") as move:
+            # Each scrape removes the records of the processes that have exited.
+            is_true_within(lambda: fetch_metrics(host) and move.poll() is not None, timeout=3)
+            is_answered = wait_for_reply(handle, start_saved_write(handle), timeout=3)
+        report_bug_if(not is_answered, "the client's write waits for the end of the move")
+
+    repeat_on_new_clusters(run_attempt)
+
+
+@expect_bug("K967")
+def test_command_that_has_timed_out_does_not_delay_a_clean_stop():
+    def run_attempt(cluster):
+        prepare_slow_move(cluster)
+        host = cluster.hosts[0]
+        with start_move(cluster, cluster.hosts[1], "large", "move.copy_started"):
+            assert is_timed_out(cluster, "disk", "set", "large", "--iops-limit", 100)
+            host.send_signal(signal.SIGTERM)
+            has_exited = is_true_within(lambda: host.get_pid() is None, timeout=5)
+        report_bug_if(not has_exited, "the stop waits for the other host's move")
+
+    repeat_on_new_clusters(run_attempt)
+
+
+@expect_bug("K1255")
+def test_command_that_has_timed_out_does_not_block_its_other_disk():
+    def run_attempt(cluster):
+        prepare_slow_move(cluster)
+        with start_move(cluster, cluster.hosts[1], "large", "move.copy_started"):
+            assert is_timed_out(cluster, "snapshot", "create", "small@both", "large@both")
+            is_blocked = is_timed_out(cluster, "snapshot", "create", "small@alone")
+        report_bug_if(is_blocked, "the snapshot waits for the move of another disk")
+
+    repeat_on_new_clusters(run_attempt)
+
+
+@expect_bug("K971")
+def test_pipelined_requests_pass_a_proxy_with_a_large_buffer(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    run_qemu_io(host, disk, "write -P 1 0 4M")
+    proxy_socket, client_socket = socket.socketpair()
+    addresses = [f"FD:{proxy_socket.fileno()}", f"UNIX-CONNECT:{host.socket_path}"]
+    handle = nbd.NBD()
+    handle.set_export_name(f"/{attach_disks(host, disk)}/{disk}")
+    command = ["socat", "-b", "262144", *addresses]
+    with proxy_socket, subprocess.Popen(command, pass_fds=[proxy_socket.fileno()]) as proxy:
+        try:
+            handle.connect_socket(client_socket.detach())
+            payload = nbd.Buffer.from_bytearray(bytearray(b"\2" * MIB))
+            for _ in range(100):
+                for _ in range(16):
+                    handle.aio_pread(nbd.Buffer(4 * MIB), 0, completion=lambda _: 1)
+                    handle.aio_pwrite(payload, 4 * MIB, completion=lambda _: 1)
+                while handle.aio_in_flight():
+                    report_bug_if(not handle.poll(3000), "the connection transfers nothing")
+        finally:
+            proxy.kill()
+
+
+@expect_bug("K973")
+def test_crash_of_an_idle_host_does_not_delay_a_drain():
+    def run_attempt(cluster):
+        cluster.start_cluster(settings=["target_timeout=60s"])
+        host = cluster.hosts[1]
+        host.kill_process()
+        wait_until(lambda: not cluster.get_node_status(host)["has_lease"], "its lease has expired")
+        is_blocked = is_timed_out(cluster, "target", "drain", "target-0", timeout="5s")
+        report_bug_if(is_blocked, "the hand-over waits for idle_fence_timeout")
+
+    repeat_on_new_clusters(run_attempt)
+
+
+@expect_bug("K1233")
+def test_disk_info_does_not_wait_for_a_crashed_writer():
+    def run_attempt(cluster):
+        cluster.start_cluster(settings=["target_timeout=60s"])
+        host, disk = cluster.hosts[1], cluster.create_disk()
+        handle = connect_handle(host, disk)
+        handle.pwrite(bytes(BLOCK_SIZE), 0, nbd.CMD_FLAG_FUA)
+        host.kill_process()
+        is_blocked = is_timed_out(cluster, "disk", "info", disk, timeout="5s")
+        report_bug_if(is_blocked, "the command waits for idle_fence_timeout")
+
+    repeat_on_new_clusters(run_attempt)
