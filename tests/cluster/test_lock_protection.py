@@ -139,7 +139,8 @@ def test_write_to_another_pair_fails_after_a_fence_in_the_locks_pair(two_pairs, 
                 host.resume_process()
             wait_until(lambda: "stale (process, disk)" in host.read_log(), "the host is fenced")
             assert not child.run_request("write 0 4k")
-        wait_until(lambda: child.run_request("write 0 4k"), "the host has seen the close")
+        if has_token:  # Pair 1 may have fenced the host too, which only an attachment survives.
+            wait_until(lambda: child.run_request("write 0 4k"), "the host has seen the close")
 
 
 def test_lost_lock_refuses_plain_writes_of_any_process_but_no_token(cluster):

@@ -157,6 +157,8 @@ def test_token_resumes_all_of_its_disks_or_none(two_pairs, fault):
     """K939: the VM of the first token is started elsewhere with only one of its disks."""
     cluster, (host, other_host) = two_pairs, two_pairs.hosts
     taken_disks, intact_disks = (create_disks(cluster, name, [0, 0, 1]) for name in "ab")
+    # Otherwise an uncommitted block in the crash log could make them stale after the fence.
+    cluster.run_cli("disk", "set", *taken_disks, *intact_disks, "--write-through")
     taken_token, intact_token = attach_disks(host, *taken_disks), attach_disks(host, *intact_disks)
     host.pause_process() if fault == "pause" else host.kill_process()
     new_token = attach_disks(other_host, taken_disks[0])
@@ -180,7 +182,7 @@ def test_connected_disk_fails_with_its_token_after_a_fence_in_another_pair(unsta
     (host, other_host), disks = cluster.hosts, create_disks(cluster, "vm", [0, 1])
     token = attach_disks(host, *disks)
     handle = connect_handle(host, f"/{token}/{disks[1]}")
-    handle.pwrite(DATA, 0)
+    handle.pwrite(DATA, 0, nbd.CMD_FLAG_FUA)
     host.pause_process()
     attach_disks(other_host, disks[0])
     host.resume_process()
