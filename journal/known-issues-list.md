@@ -14,4 +14,4 @@ the main job's backlog into K740, and the emptied pair into K969.
 load can only confirm. A race is repeated on up to ten new clusters, and a stall is measured in the host's processor time. Each test was also run once without
 its trigger. That exposed a wrong first version of K970's test: it tore the batch with zeros, which the store takes for damage even without a bad sector.
 K981 and K984 need thousands of disks or extents, and K986 a client that is faster than a link, so they have none.
-A test of K985's refused trim showed the bug in only about half of its attempts of 11 s, and was not kept.
+K985's first test used a contended block, which left direct mode in half of the attempts. `NO_HOLE` requests are always direct, and showed it in 20 of 20.
