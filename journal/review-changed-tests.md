@@ -1,6 +1,6 @@
 # Are the changed tests as strict as before?
 
-A model-labelled review of every line that was removed from or changed in `tests/` between 49ed8567 and ecb83cc1, by a model that wrote none of them.
+A model-labelled review of every line that was removed from or changed in `tests/` between 49ed8567 and 0d04746a, by a model that wrote none of them.
 The reference is [who may write a disk](ownership.md).
 
 | Change | Verdict |
@@ -16,6 +16,7 @@ The reference is [who may write a disk](ownership.md).
 | K30 and K311 have become K1120 and K1121; K33 expects `EIO`; K560 must pass | Justified. K33's block is not in the copy |
 | `test_fence_waits_for_a_journal_block_that_the_peer_may_have` has fence timeouts of 80 s | As strict. They keep an automatic fence from preceding the damage; the command's fence must still wait |
 | A dirty bitmap lists a whole trimmed extent | As strict: an exact expectation, which K910 needs |
+| `TheLossOfAllBlocksButTheMapsLosesNoData` expects unmapped extents to fail until `--zero-lost` | Justified by K1312, and it now reads every written extent |
 | Two `RepeatedResets` cases choose their disk's shard; the drain's refusal names the fence; a spare is `unusable`; LUKS headers come from cryptsetup; the hook is a copy | As strict. No limit, timeout or seed has changed |
 
 The review did not run the OpenStack and libvirt tests, and did not judge new tests.

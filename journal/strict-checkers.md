@@ -33,6 +33,7 @@ The first version knew only the fence, and rejected 18 of 1,000 seeds. All were 
 | Run | Exercised | Violations |
 |---|---|---|
 | 2,000 seeds | 245 failed tokens, 1,127 drains, 126 failed drains, 1,075 resumptions after a fence or crash | 0 |
+| 1,200 further seeds, and 300 with `--faults overrides` | Not counted | 0 |
 | Two long runs of 7 minutes with 5 hosts | 91 fences, 31 drains, 6 prevented drains, 765 attachments | 0 |
 
 A mutation that ignores a successful drain fails at seed 3. A real host whose crash log is deleted showed a wrong guess: the first rule for handshakes
@@ -42,5 +43,6 @@ accepted any open within the observer's bounds of a fence, even a successful one
 
 - The long run's attachments change hands every 2 s, and a takeover excuses an error from its start. Of the attachments that its crashes and fences hit, only a few test the new rule; the simulator does.
 - The checker believes a host that reports a prevented drain. A run on separate machines reads no log, so there a crash counts as a fence.
+- Any fence of a predecessor's host before the handover excuses its successor, even if the predecessor resumes.
 - A close is not recorded, so an idle writer that has closed its disk but not exited still excuses a timeout.
 - A read of zeros passes if any trim explains it, and the simulated operator would excuse a lost sole copy that blocks other shards.
