@@ -37,6 +37,10 @@ The source is in another pair, which continues, so the destination's floors must
 Only the settlement deletes a source now; the mover runs one. The second step waits for no floor, because the clients are paused. Old stores from within that pause
 can therefore lack writes of its last milliseconds, as they would without a move.
 
+The last step first also required both targets in sync. The source then outlasted a whole outage, and kept the disk's name after a deletion or a rename (K1300).
+Dropping that requirement only for such disks would have left the name taken until the settlement's next retry, up to 10 s. An excluded store has the data and the
+header from the second step, so it can lack only the activation, and `force` then keeps the copy as `NAME.unverified-*`.
+
 To get the floors early, the host sends an empty addition to the name filter, and the monitors put the current floors into each view that changes the filter.
 A new request would have needed a new wire version.
 

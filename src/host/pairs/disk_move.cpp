@@ -42,10 +42,8 @@ Task<Status> run_until_stop(PairTable& pairs, Task<Status> task) {
 
 Task<Status> poll_floors(EventLoop& loop, SideHandle& side, HostReport positions) {
   while (const MoveSide* current = side.get_side()) {
-    const View& view = current->get_volume().get_view();
-    Status status = check_targets_in_sync(view, side.get_pair()->get_index());
-    if (!status || have_floors_reached(view, positions)) {
-      co_return status;
+    if (have_floors_reached(current->get_volume().get_view(), positions)) {
+      co_return Status();
     }
     co_await sleep_for(loop, floor_poll_interval);
   }

@@ -7,8 +7,8 @@
 
 namespace fencevol {
 
-// I26: completes when every store of the pair of `side` has the commits that
-// MoveSide::read_commit_positions() covers, and a restart would refuse an older copy of it.
+// I26: completes when a restart would refuse each store of the pair of `side` that lacks a commit
+// which MoveSide::read_commit_positions() covers. It does not wait for an excluded target.
 Task<Status> wait_for_floors(PairTable& pairs, SideHandle& side);
 
 class DiskMove {

@@ -290,6 +290,8 @@ Task<Status> MoveService::run_settlement(Sides& sides, std::string name, PairInd
   } else if (has_copy) {
     status = co_await keep_unverified_copy(destination);
   }
+  // I26: both stores had the copy before the commit. One that lacks only the activation serves only
+  // after `force`, which keeps the copy.
   if (status && is_committed) {
     status = co_await wait_for_floors(pairs_, destination);
   }

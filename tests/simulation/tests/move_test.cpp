@@ -479,6 +479,41 @@ TEST_P(OldDestination, CopyWithoutItsHeaderDoesNotBecomeTheDisk) {
   verify_disk();
 }
 
+// K1300: a target of the destination fails between the commit and the activation.
+class DegradedDestination : public OldDestination {
+ protected:
+  void SetUp() override {
+    OldDestination::SetUp();
+    ASSERT_NO_FATAL_FAILURE(wait_for_commit());
+    cut_power({get_targets(1).front()});
+    ASSERT_TRUE(simulator.run_until([&] { return tasks.is_empty(); }, 20s));
+  }
+};
+
+TEST_P(DegradedDestination, SourceDoesNotKeepTheName) {
+  EXPECT_TRUE(list_disks(PairIndex{}).empty());
+  ASSERT_TRUE(simulator.run_task(send_request(0, RenameDiskRequest{disk_name, "former"})));
+  const CreateDisksRequest creation{{disk_name}, mebibyte, DiskPolicy::single_writer};
+  const auto result = simulator.run_task(send_request(0, creation));
+  EXPECT_TRUE(result) << result.error().message;
+}
+
+TEST_P(DegradedDestination, DiskCanMoveBack) {
+  const auto result =
+      simulator.run_task(send_request(*workload.vm_host, MoveDiskRequest{disk_name, PairIndex{}}));
+  ASSERT_TRUE(result) << result.error().message;
+  start_nodes({get_targets(1).front()});
+  verify_disk();
+}
+
+TEST_P(DegradedDestination, ForcedStoreWithoutTheActivationHasAllData) {
+  cut_all_power();
+  force_destination();
+  const RenameDiskRequest request{expect_unverified_copy(), disk_name};
+  ASSERT_TRUE(simulator.run_task(send_request(0, request)));
+  verify_disk();
+}
+
 TEST_P(SingleMove, DiskStaysForAnOwnerWhoseHostHasJustJoined) {
   const HostEpoch epoch = fetch_vm_host_entry().epoch;
   crash_and_restart_vm_host();
@@ -602,6 +637,8 @@ TEST_P(InterruptedCommits, AttachmentResumesInThePairOfItsDisk) {
 INSTANTIATE_TEST_SUITE_P(Seeds, SingleMove, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, RolledBackMove, testing::Values(2, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, OldDestination, testing::Values(2, 3));
+// These seeds use no token, whose attachment would refuse the rename.
+INSTANTIATE_TEST_SUITE_P(Seeds, DegradedDestination, testing::Values(3, 6));
 INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedCommits, testing::Values(1, 2, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultlessMoves, testing::Range<uint64_t>(0, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultyMoves,
