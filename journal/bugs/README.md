@@ -429,6 +429,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K905](K905-merge-while-a-target-is-down.md): After `force`, a disk whose snapshot had been deleted lost old writes
 - [K908](K908-moved-disk-and-old-stores.md): A moved disk vanished with old copies of the destination's stores
 - [K1300](K1300-retained-source-keeps-its-name.md): A move's source kept the name of a deleted or renamed disk
+- [K1301](K1301-first-start-of-a-spare.md): A spare aborted at its first start
 - [K1020](K1020-tests-on-an-overloaded-machine.md): Four tests fail on an overloaded machine
 - [K909](K909-backup-on-a-full-file-system.md): The manual's incremental backup succeeded on a full file system
 - [K910](K910-repeated-backup-keeps-zeroed-data.md): A repeated incremental backup kept data that had been zeroed

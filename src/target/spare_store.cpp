@@ -49,9 +49,12 @@ Task<> SpareStore::inspect_store() {
     if (!check_result_ || context_.loop.get_time() >= next_check_time_) {
       start_check(false);
     }
-    problem = check_result_
-                  ? check_result_->error().message
-                  : fmt::format("it is checking that all of {} is blank", context_.node.store_path);
+    // The check of an absent file creates it, and can succeed without suspending.
+    if (!check_result_) {
+      problem = fmt::format("it is checking that all of {} is blank", context_.node.store_path);
+    } else if (!*check_result_) {
+      problem = check_result_->error().message;
+    }
   }
   if (std::exchange(problem_, problem) != problem && !problem.empty()) {
     log_warning("this spare can replace no target: {}", problem);

@@ -71,6 +71,16 @@ def replace_second_target(cluster):
     return disk
 
 
+def test_first_start_of_a_spare_reads_no_uninitialized_memory(unstarted_cluster, monkeypatch):
+    """K1301: the check of an absent store file succeeds without suspending."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=SETTINGS)
+    monkeypatch.setenv("MALLOC_PERTURB_", "165")
+    spare = start_new_spare(cluster)
+    wait_until(lambda: get_spare_states(cluster) == {"spare-0": "ready"}, "the spare is ready")
+    assert "can replace no target" not in spare.read_log()
+
+
 def test_spare_restores_two_copies_under_load(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(settings=SETTINGS)
