@@ -27,7 +27,8 @@ def two_pairs(unstarted_cluster):
     """Has the shared disks `locks` in pair 0 and `data` in pair 1."""
     unstarted_cluster.start_cluster(pair_count=2, store_size="128M")
     for pair, disk in enumerate(["locks", "data"]):
-        unstarted_cluster.run_cli("disk", "create", disk, "--size", "8M", "--shared", "--pair", pair)
+        options = ["--size", "8M", "--shared", "--pair", pair]
+        unstarted_cluster.run_cli("disk", "create", disk, *options)
     return unstarted_cluster
 
 

@@ -232,7 +232,7 @@ def test_forced_attach_and_a_snapshot_cost_a_token_no_other_disk(cluster):
     assert get_states(host, token)[f"{disk}@image"] != "stale"
 
 
-def test_shared_disk_does_not_resume_after_a_stop_that_ends_before_its_reservation(unstarted_cluster):
+def test_shared_disk_does_not_resume_after_a_stop_without_a_reservation(unstarted_cluster):
     """K934: no reservation can commit, and SIGKILL ends the stop, as a fence would."""
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["min_copies=2"])
