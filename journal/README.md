@@ -96,6 +96,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [failover-stalls](failover-stalls.md): The stalls at the failure of a target or a host
 - [isolation](isolation.md): The tail beside a disk that floods, during a resync, and under overload
 - [fair-scheduler](fair-scheduler.md): One rate for each disk, in place of the write-back's windows
+- [fix-costs](fix-costs.md): What the fixes of release 0.4.0 cost the main job
 - [fleet-variants](fleet-variants.md): What databases, bursts and large or misaligned requests cost, and what reduced it
 - [resync-under-load](resync-under-load.md): A resync beside a writer that is faster than the link
 - [disk-limits](disk-limits.md): Where a disk's IOPS and bandwidth limits are enforced
