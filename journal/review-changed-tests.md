@@ -20,3 +20,17 @@ The reference is [who may write a disk](ownership.md).
 | Two `RepeatedResets` cases choose their disk's shard; the drain's refusal names the fence; a spare is `unusable`; LUKS headers come from cryptsetup; the hook is a copy | As strict. No limit, timeout or seed has changed |
 
 The review did not run the OpenStack and libvirt tests, and did not judge new tests.
+
+## Second review
+
+Another model read the first reviewer's own changes, three of its verdicts, and the test lines that changed between 0d04746a and 794d1b8a. These verdicts are model-labelled too, and nothing was run.
+
+| Change | Verdict |
+|---|---|
+| The [strict checkers](strict-checkers.md), 24dae0a9 | Stricter, and K575's test rightly has the opposite expectation. One exemption is new and correct: `host fence` or a rollback excuses a stale attachment even without an observed fence |
+| `target-slow` raises its delay, 17521f95 | **Loosened.** It does so whenever the target is still in sync, whatever the peer's latency, and no test reads `raised_delay_ms`. A product that excludes a disk of 200 ms but not one of 50 ms now passes both cases. The smallest delay that real processes must exclude is now 150 ms; `SlowDisk` has 20 ms in simulated time |
+| The guests' tokens, e49d276d | Stricter. The fenced guest keeps its plain case. No OCFS2 guest has a plain name any more |
+| `TheLossOfAllBlocksButTheMapsLosesNoData` | Justified by K1312, and stricter for data: it reads every written block. It no longer compares the lost ranges of the first repair, only those after `--zero-lost` |
+| The fence timeouts of 80 s | As strict. The assertions are the same, and `status` must still show the waiting fence |
+| The two `RepeatedResets` cases | As strict. Both bounds of the fence's time are the same |
+| Lines changed after 0d04746a | As strict: one wrapped line and one shorter test name |
