@@ -80,6 +80,26 @@ def test_migration_survives_a_crash_of_the_destination(cluster, is_restarted_fir
     assert get_states(other_host, get_token(new)) == {disk: "owner"}
 
 
+@pytest.mark.parametrize("request_kind", ["read", "flush"])
+def test_migration_survives_a_crash_of_the_source(unstarted_cluster, request_kind):
+    """K1321: the request waits for the end of the source's epoch, which precedes its resumption."""
+    cluster = unstarted_cluster
+    settings = ["fence_timeout=1h", "idle_fence_timeout=1h", "stall_timeout=1h"]
+    cluster.start_cluster(settings=settings)
+    (host, other_host), (_, old, new) = cluster.hosts, start_migration(cluster)
+    run_qemu_io(host, old, "write -P 1 0 4k")
+    with open_disk(other_host, new) as destination:
+        host.kill_process()
+        is_read = request_kind == "read"
+        cookie = destination.aio_pread(nbd.Buffer(4), 0) if is_read else destination.aio_flush()
+        host.start_process()
+        while not destination.aio_command_completed(cookie):
+            destination.poll(-1)
+        run_on_host(host, "detach", "--migrated", get_token(old))
+        destination.pwrite(b"data", 0)
+        assert destination.pread(5, 0) == b"data\1"
+
+
 def test_successor_that_resumes_after_a_fence_displaces_nobody(unstarted_cluster):
     """K934."""
     cluster = unstarted_cluster

@@ -219,6 +219,25 @@ def is_listening(host):
         return client.connect_ex(str(host.socket_path)) == 0
 
 
+def test_crash_during_an_unplug_costs_a_token_no_other_disk(two_pairs):
+    """K1322: only the first of two detaches has completed."""
+    cluster, host = two_pairs, two_pairs.hosts[0]
+    root_disk, *unplugged_disks = create_disks(cluster, "vm", [0, 0, 1])
+    token = attach_disks(host, root_disk, *unplugged_disks)
+    second_targets = cluster.targets[2:]
+    for target in second_targets:
+        target.pause_process()
+    try:
+        run_refused(host, "detach", "--timeout", "1s", token, *unplugged_disks)
+        wait_until(lambda: unplugged_disks[0] not in get_states(host, token), "one is detached")
+        host.kill_process()
+    finally:
+        for target in second_targets:
+            target.resume_process()
+    host.start_process()
+    run_qemu_io(host, f"/{token}/{root_disk}", "write 0 4k")
+
+
 def test_forced_attach_and_a_snapshot_cost_a_token_no_other_disk(cluster):
     host, other_host = cluster.hosts
     forced_disk, disk = cluster.create_disk(), cluster.create_disk()

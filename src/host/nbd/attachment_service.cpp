@@ -470,8 +470,10 @@ Task<Status> AttachmentService::detach_disks(ClientToken token, std::vector<std:
       keys.push_back({token, disk_name});
     }
   }
-  Task<Status> detachment =
-      run_for_each(keys, [&](const AttachmentKey& key) { return detach_disk(key, reason); });
+  // After a crash, a listed disk without a record would revoke the token's remaining disks.
+  const bool saves_each_disk = disk_names.size() > 1;
+  Task<Status> detachment = run_for_each(
+      keys, [&](const AttachmentKey& key) { return detach_disk(key, reason, saves_each_disk); });
   Status status = co_await detachment;
   if (status && disk_names.empty()) {
     tokens_.erase(token);
@@ -503,7 +505,8 @@ Task<Status> AttachmentService::disconnect_disk(AttachmentKey key) {
   co_return {};
 }
 
-Task<Status> AttachmentService::detach_disk(AttachmentKey key, DetachReason reason) {
+Task<Status> AttachmentService::detach_disk(AttachmentKey key, DetachReason reason,
+                                            bool saves_tokens) {
   AttachmentRoute route{.key = key};
   SavedToken& token = tokens_.at(key.token);
   DetachMode mode = reason == DetachReason::migrated ? DetachMode::migrated : DetachMode::ended;
@@ -520,6 +523,9 @@ Task<Status> AttachmentService::detach_disk(AttachmentKey key, DetachReason reas
     token.disk_pairs.erase(key.disk_name);
     if (mode == DetachMode::saved) {
       token.detached_disk_names.push_back(key.disk_name);
+    }
+    if (saves_tokens) {
+      save_tokens();
     }
   });
 }

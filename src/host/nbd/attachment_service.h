@@ -80,7 +80,7 @@ class AttachmentService {
   Task<Status> hand_over_disks(ClientToken token, Predicate is_cancelled);
   Task<Status> detach_disks(ClientToken token, std::vector<std::string> disk_names,
                             DetachReason reason);
-  Task<Status> detach_disk(AttachmentKey key, DetachReason reason);
+  Task<Status> detach_disk(AttachmentKey key, DetachReason reason, bool saves_tokens);
   Task<Status> disconnect_disk(AttachmentKey key);
   // These two require that the attachment exists. The second also waits for an epoch of its pair,
   // unless it is stale.

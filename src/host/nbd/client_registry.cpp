@@ -72,6 +72,13 @@ void ClientRegistry::load_snapshot(RegistrySnapshot snapshot) {
   if (is_own) {
     attachments_ = std::move(snapshot.attachments);
   }
+  // Only release 0.3.0 saves a stale attachment's epoch. It has kept serving the token's other
+  // disks.
+  for (auto& [key, attachment] : attachments_) {
+    if (attachment.state == ClientState::stale && attachment.position.epoch != HostEpoch{}) {
+      attachment.position.was_fenced = false;
+    }
+  }
   for (SavedClient& saved : snapshot.clients) {
     const uint32_t flags = to_integer(saved.state) & state_flag_mask;
     saved.state = ClientState{to_integer(saved.state) & ~flags};
@@ -184,6 +191,11 @@ void ClientRegistry::write_file() {
   RegistrySnapshot snapshot{context_.cluster.cluster_id, context_.node.name, revision_,
                             untrusted_processes_};
   snapshot.attachments = attachments_;
+  for (auto& [key, attachment] : snapshot.attachments) {
+    if (attachment.state == ClientState::stale) {
+      attachment.position.epoch = {};  // See load_snapshot().
+    }
+  }
   snapshot.clients.reserve(records_.size());
   for (const auto& [key, record] : records_) {
     const ClientState state = record.get_saved_state();

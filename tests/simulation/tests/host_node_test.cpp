@@ -223,6 +223,52 @@ TEST_F(HostNodeTest, OnlyAConnectedAttachmentProlongsAStalledStop) {
   EXPECT_FALSE(host.node->has_unsuspended_client());
 }
 
+// K1320. The parameter is true for a record of release 0.3.0, which has kept the other disk in use.
+class StaleRecordTest : public HostNodeTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Releases, StaleRecordTest, testing::Bool());
+
+TEST_P(StaleRecordTest, RevokesItsTokenUnlessThePreviousReleaseHasSavedIt) {
+  const bool is_previous_release = GetParam();
+  ASSERT_TRUE(simulator.run_task(send_request(CreateDisksRequest{{"iso", "vm"}, mebibyte})));
+  const NodeConfig& config = cluster.get_config().hosts[0];
+  SimulatedProcess& process = host.machine.start_process("vm");
+  auto& client = process.create_object<NbdClient>(process.get_main_loop(), [] {});
+  const auto fetch_token_status = [&](const AttachmentRequest& request) {
+    const auto send = [&](NbdClient& nbd, auto done) {
+      nbd.close_socket();
+      nbd.send_attachment_request(config.nbd_socket, encode(request), std::move(done));
+    };
+    const NbdReply reply =
+        simulator.run_task(run_in_client_process(cluster, process, client, send));
+    return decode<AttachmentReply>(reply.data).value().value().at(0);
+  };
+  const ClientToken token = fetch_token_status(AttachRequest{{"iso", "vm"}}).token;
+  cluster.request_stop(host);
+  ASSERT_TRUE(wait_for_exit());
+
+  const std::string path = config.runtime_directory + "/clients";
+  nbd::RegistrySnapshot snapshot = nbd::read_registry_file(process, path).value();
+  nbd::SavedAttachment& record = snapshot.attachments.at({token, "iso"});
+  record.mark_stale("its host has crashed while its disk is shared");
+  record.position.was_fenced = true;
+  if (!is_previous_release) {
+    record.position.epoch = {};
+  }
+  ASSERT_TRUE(nbd::write_registry_file(process, path, snapshot));
+
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    cluster.start_node(host);
+    ASSERT_TRUE(simulator.run_task(cluster.wait_until_healthy(30s)));
+    EXPECT_EQ(fetch_token_status(ListTokensRequest{}).attachments.at(1).state,
+              is_previous_release ? AttachmentState::shared : AttachmentState::stale);
+    cluster.request_stop(host);
+    ASSERT_TRUE(wait_for_exit());
+    snapshot = nbd::read_registry_file(process, path).value();
+    EXPECT_EQ(snapshot.attachments.at({token, "iso"}).position.epoch, HostEpoch{});
+  }
+}
+
 // The parameter selects what the stop waits for: a client's flush, or the metadata's.
 class FencedStopTest : public HostNodeTest, public testing::WithParamInterface<bool> {};
 

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration handover_timeout = 30s;
 constexpr Duration handover_poll_interval = 5ms;
+constexpr Duration owner_resumption_timeout = 3s;
 constexpr std::string_view missing_handover_reason =
     "its predecessor has ended without a handover or `detach --migrated`";
 
@@ -245,6 +246,7 @@ Task<Result<Liveness>> DiskAttachment::get_predecessor_liveness(AttachmentRecord
 // A predecessor that is live after the probe has answered it, or has committed its writes at a
 // clean stop. If it has ended cleanly meanwhile, it has changed the header first.
 Task<Status> DiskAttachment::commit_predecessor_writes() {
+  std::optional<TimePoint> deadline;
   while (has_predecessor()) {
     const AttachmentRecord record = gate_->get_attachments();
     co_await context_.open_disks.commit_writes_on_all_hosts(info_.id);
@@ -254,6 +256,17 @@ Task<Status> DiskAttachment::commit_predecessor_writes() {
     }
     if (*liveness == Liveness::live) {
       break;
+    }
+    // The probe of a crashed host ends with its epoch, just before its next process resumes the
+    // owner.
+    const TimePoint now = context_.loop.get_time();
+    deadline = deadline.value_or(now + owner_resumption_timeout);
+    if (is_successor() && record.is_attached && now < *deadline) {
+      co_await sleep_for(context_.loop, handover_poll_interval);
+      if (Status status = co_await refresh_record(); !status) {
+        co_return status;
+      }
+      continue;
     }
     const Result<bool> is_applied = co_await update_header(record, [&](DiskHeader& header) {
       increment_counter<"attachment.successor_lost_owner">();
