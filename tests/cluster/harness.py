@@ -113,6 +113,10 @@ class Node:
         path = self.directory / "log"
         return path.read_text(errors="replace") if path.exists() else ""
 
+    def wait_for_log(self, text: str) -> None:
+        """A thread writes the log, so a line can follow the reply that it describes."""
+        wait_until(lambda: text in self.read_log(), f"{self.name} logs '{text}'")
+
     def start_process(self) -> None:
         run_command(FENCEVOL, "cluster", "start", "--dir", self.cluster_directory, self.name)
 

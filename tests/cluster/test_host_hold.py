@@ -13,7 +13,8 @@ from harness import FENCEVOL, Node, run_command, run_failing_command
 def assert_host_is_held(cluster, host, disk):
     reason = f"held until `fencevol host unfence {host.name}`"
     assert reason in run_failing_command("qemu-io", "-c", "read 0 4k", host.get_uri(disk))
-    assert reason in host.read_log() and reason in cluster.run_cli("status")
+    host.wait_for_log(reason)
+    assert reason in cluster.run_cli("status")
     status = cluster.get_node_status(host)
     assert (status["state"], status["is_held"]) == ("fenced", True)
 

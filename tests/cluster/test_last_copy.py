@@ -121,7 +121,7 @@ def test_deleted_store_is_replaced_in_a_file_system_with_space_for_one(cluster):
         target.start_process()
         cluster.wait_for_health("redundant")
         replace_deleted_store(cluster, target)
-        assert "needs the space of the deleted one" in target.read_log()
+        target.wait_for_log("needs the space of the deleted one")
 
 
 def test_peer_is_repaired_before_a_store_without_any_link_is_closed(unstarted_cluster):

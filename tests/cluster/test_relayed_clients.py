@@ -34,7 +34,7 @@ def test_proxy_can_only_read_through_a_plain_name(cluster, is_shared):
             with pytest.raises(nbd.Error, match="EPERM"):
                 modify(argument, 0)
         assert handle.pread(4, 0) == b"\1" * 4
-    assert "fencevol attach" in host.read_log()
+    host.wait_for_log("fencevol attach")
 
 
 @pytest.mark.parametrize("steps", [

@@ -162,7 +162,7 @@ def test_client_whose_read_was_overwritten_cannot_take_over(shared_cluster):
         assert older.pread(1, 0) == bytes(1)
     with pytest.raises(nbd.Error, match="policy"), open_disk(new_host, disk):
         pass
-    assert "has changed the disk since this client read it" in new_host.read_log()
+    new_host.wait_for_log("has changed the disk since this client read it")
     run_qemu_io(new_host, disk, "write 0 4k")
 
 
@@ -199,7 +199,7 @@ def test_unlock_cancels_a_waiting_write(host, disk):
         holder.release_lock(lock)
         holder.close_handle()
         assert not write.result()
-        assert "has cancelled it" in host.read_log()
+        host.wait_for_log("has cancelled it")
         assert newer.run_request("read -P 0 4k 8M") and newer.run_request("write 0 4k")
 
 
