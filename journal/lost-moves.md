@@ -14,7 +14,7 @@ fail ([K924](bugs/K924-lost-move-with-a-blank-witness.md)). The options were com
 | The cold start itself waits for all hosts if a target is blank | One dead host would stop running VMs after a reboot of the monitors, and `config apply` cannot commit in a cold start |
 | **If a target is blank, joins wait for all hosts, and half must have a record** | Chosen. Every write passes through a host, which records the move. A blank target means that an operator has just replaced a drive |
 
-The blank target enters `unrecorded_moves`, which outlasts its resync and another power cut, so the view needs no new field. A host's record now names the volume even without a move. A blank host does not write it during the cold start or the check,
+A marker for the blank target enters `unrecorded_moves` ([K1331](bugs/K1331-resynced-target-cannot-serve-alone.md)), which outlasts its resync and another power cut, so the view needs no new field. A host's record now names the volume even without a move. A blank host does not write it during the cold start or the check,
 because it would then vouch for the view in question. The first build missed that hosts receive the view during a cold start, which `test_blank_hosts_are_no_witnesses` showed.
 
 What remains: both targets have logs that agree with the old view, and every node that knows of the move is blank or absent. That equals an ordinary power cut.

@@ -481,6 +481,8 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K923](K923-foreign-store-without-a-volume-id.md): An upgraded cluster took another volume's store of 0.2.0 as in sync
 - [K924](K924-lost-move-with-a-blank-witness.md): With old monitor drives, a replaced or moved target served old data
 - [K925](K925-incomplete-copy.md): A waiting target opened a store that was still being copied
+- [K1330](K1330-crashing-target-is-never-replaced.md): A target that exited during each opening was never replaced
+- [K1331](K1331-resynced-target-cannot-serve-alone.md): After a cold start with a blank target, that target could not serve alone
 - [K1000](K1000-one-failure-uses-every-spare.md): One failure used up every spare
 - [K1001](K1001-unsuitable-spare.md): A used or too small spare locked the intact target out
 - [K1002](K1002-ready-spare-is-not-used.md): A pair kept one copy although a spare was `ready`

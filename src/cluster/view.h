@@ -232,8 +232,8 @@ struct View {
   // The volume has served under a release without volume ids, so its logs may lack one.
   bool accepts_logs_without_volume_id = false;
   ViewId last_move;  // The view that last changed a target's address; see move_proof.h.
-  // Moved targets, and those that had no log at a cold start. They acknowledge nothing alone until
-  // other nodes have recorded `last_move`.
+  // Moved targets, which acknowledge nothing alone until other nodes have recorded `last_move`.
+  // An id that no target has records that a target had no log at a cold start.
   std::vector<TargetId> unrecorded_moves;
   // From a cold start until enough hosts have reported their `last_move`. No host joins meanwhile.
   bool is_move_check_pending = false;

@@ -154,7 +154,7 @@ std::vector<std::string> list_warnings(const View& view, const Evidence& evidenc
       }
     }
   }
-  if (view.is_move_check_pending && !evidence.joiners.empty()) {
+  if (view.is_move_check_pending && (!evidence.joiners.empty() || !view.unrecorded_moves.empty())) {
     if (std::optional<std::string> reason = find_move_check_wait_reason(view, evidence)) {
       warnings.push_back(std::move(*reason));
     }

@@ -126,3 +126,17 @@ def test_blank_hosts_are_no_witnesses(cluster):
         assert_no_host_serves(cluster)
         cluster.cut_power(cluster.nodes)
         start_nodes(cluster.nodes)
+
+
+def test_resynced_target_serves_alone_while_joins_wait(cluster):
+    """K1331. host-0 runs throughout, and host-1 is stopped."""
+    disk, blank_target = cluster.create_disk(), cluster.targets[1]
+    save_pattern(cluster.hosts[0], disk, OLD_PATTERN)
+    cluster.hosts[1].stop_process()
+    cluster.cut_power([*cluster.monitors, *cluster.targets])
+    shutil.rmtree(blank_target.directory / "data")
+    start_nodes([*cluster.monitors, *cluster.targets])
+    cluster.wait_for_health("redundant")
+    wait_for_warning(cluster, "no spare is used and no host joins until all hosts run")
+    cluster.targets[0].kill_process()
+    save_pattern(cluster.hosts[0], disk, NEW_PATTERN)

@@ -1,5 +1,6 @@
 """K1000: a store whose check for blankness takes longer than spare_delay has not failed."""
 
+import contextlib
 import os
 import shutil
 from unittest import mock
@@ -8,7 +9,7 @@ import pytest
 
 from harness import MIB, wait_until
 from shim import FaultShim
-from store_files import get_store_path
+from store_files import get_store_path, write_bytes_at
 from test_spares import SETTINGS, get_spare_states, list_target_names, wait_for_targets
 
 STORE_SIZE = 32 * MIB
@@ -71,5 +72,34 @@ def test_target_whose_opening_stalls_is_replaced(unstarted_cluster, shim):
     shim.set_faults(target.name, disk_delay_ms=1_000_000)
     target.start_process()
     cluster.wait_for_state(target, "resyncing")
+    cluster.spares[0].resume_process()
+    wait_for_targets(cluster, ["target-0", "spare-0"])
+
+
+def test_target_that_exits_during_each_opening_is_replaced(unstarted_cluster, shim):
+    """K1330. The spare runs only during the openings, as if they were far longer than a restart."""
+    cluster, target = unstarted_cluster, unstarted_cluster.targets[1]
+    restart_with_blank_store(cluster, target)
+    write_bytes_at(get_store_path(target), STORE_SIZE - 1, b"x")  # No opening can succeed.
+    shim.set_faults(target.name, disk_bytes_per_second=STORE_SIZE // 16)
+
+    def is_replaced():
+        return target.name not in list_target_names(cluster)
+
+    def run_one_opening():
+        check_count = target.read_log().count("are blank")
+        target.start_process()
+        wait_until(
+            lambda: target.read_log().count("are blank") > check_count or is_replaced(),
+            "the check has begun",
+        )
+        cluster.spares[0].resume_process()
+        with contextlib.suppress(TimeoutError):
+            wait_until(is_replaced, "target-1 is replaced", timeout=5)
+        cluster.spares[0].pause_process()
+        cluster.cut_power([target])
+        return is_replaced()
+
+    wait_until(run_one_opening, "target-1 is replaced")
     cluster.spares[0].resume_process()
     wait_for_targets(cluster, ["target-0", "spare-0"])

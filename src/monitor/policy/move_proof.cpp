@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <set>
 #include <string_view>
 
@@ -10,6 +11,10 @@ namespace fencevol {
 namespace {
 
 using HostNames = std::set<std::string_view>;
+
+// In View::unrecorded_moves. It is no target's id, so it delays no write.
+constexpr TargetId blank_target_marker{
+    std::numeric_limits<std::underlying_type_t<TargetId>>::max()};
 
 // The monitor's file can lack a host that was added, and list one that was removed.
 HostNames list_host_names(const View& view, const Evidence& evidence) {
@@ -152,8 +157,9 @@ std::optional<std::string> find_move_check_wait_reason(const View& view, const E
           view.unrecorded_moves.empty() ? std::nullopt
                                         : find_missing_witness(view, evidence, missing)) {
     return fmt::format(
-        "after a cold start with a blank or moved target, no host joins until all hosts run, and "
-        "half of them have their former disk, because they may know of a target's move; {}. {}",
+        "after a cold start with a blank or moved target, no spare is used and no host joins until "
+        "all hosts run, and half of them have their former disk, because they may know of a "
+        "target's move; {}. {}",
         *detail, remedy);
   }
   // The file may list many hosts that do not exist yet.
@@ -179,8 +185,8 @@ void start_move_check(const Evidence& evidence, ViewDraft& draft) {
   };
   for (uint32_t index = 0; view.has_served() && index < view.targets.size(); ++index) {
     if (std::ranges::all_of(evidence.targets[index].get_reports(), lacks_log) &&
-        std::ranges::count(view.unrecorded_moves, TargetId{index}) == 0) {
-      view.unrecorded_moves.push_back(TargetId{index});
+        std::ranges::count(view.unrecorded_moves, blank_target_marker) == 0) {
+      view.unrecorded_moves.push_back(blank_target_marker);
     }
   }
   view.is_move_check_pending = find_move_check_wait_reason(view, evidence).has_value();

@@ -77,6 +77,9 @@ struct TargetTimers {
   // At the previous evaluation, of which a new leader has none. A change shows progress.
   std::optional<size_t> in_sync_count;
   std::optional<bool> was_opening;
+  uint32_t replacement_count = 0;
+  // Whose opening has postponed the replacement, since this node last had an open store.
+  std::optional<Incarnation> postponing_process;
   ConditionTimer slowness;
   ConditionTimer recovery;  // From TargetEntry::slow_part.
   TimePoint recovery_time;  // When that was last cleared.

@@ -85,12 +85,22 @@ bool record_progress(const View& view, const Evidence& evidence, TargetId id,
          (was_opening && store != nullptr && store->state == StoreState::open);
 }
 
+// Only one process postpones a due replacement, because a target that exits during each opening
+// would otherwise postpone it indefinitely.
+bool postpone_replacement(const TargetEvidence& target, TargetTimers& timers) {
+  if (!is_opening_store(target)) {
+    return false;
+  }
+  timers.postponing_process = timers.postponing_process.value_or(target.get_incarnation());
+  return timers.postponing_process == target.get_incarnation();
+}
+
 bool may_replace(const View& view, const Evidence& evidence, TargetId target,
                  const SpareOffer& spare) {
   return view.get_target(target).replacement_state == ReplacementState::due &&
          !view.is_in_any_sync_set(target) && has_failed(view, evidence, target) &&
-         !is_opening_store(evidence.get_target(target)) && view.unverified_shards.empty() &&
-         !view.is_move_check_pending && !find_spare_mismatch(view, evidence, target, spare) &&
+         view.unverified_shards.empty() && !view.is_move_check_pending &&
+         !find_spare_mismatch(view, evidence, target, spare) &&
          is_served_by_peer(view, evidence, target,
                            [](const ShardReport& report) { return report.is_copy_verified; });
 }
@@ -181,6 +191,16 @@ void apply_spare_rules(PolicyRound& round) {
     if (duration >= delay / 2 && has_spare) {
       state =
           duration >= delay ? ReplacementState::due : std::max(state, ReplacementState::planned);
+    }
+    const StoreReport* store = round.evidence.get_target(target).find_store_report();
+    if (std::exchange(timers.replacement_count, entry.replacement_count) !=
+            entry.replacement_count ||
+        (store != nullptr && store->state == StoreState::open)) {
+      timers.postponing_process.reset();
+    }
+    if (state == ReplacementState::due &&
+        postpone_replacement(round.evidence.get_target(target), timers)) {
+      state = ReplacementState::planned;
     }
     set_replacement_state(round, target, state);
   }
