@@ -23,7 +23,7 @@ The review did not run the OpenStack and libvirt tests, and did not judge new te
 
 ## Second review
 
-Another model read the first reviewer's own changes, three of its verdicts, and the test lines that changed between 0d04746a and 794d1b8a. These verdicts are model-labelled too, and nothing was run.
+Another model read the first reviewer's own changes, three of its verdicts, and the test lines that changed between 0d04746a and ef37b0ba. These verdicts are model-labelled too, and nothing was run.
 
 | Change | Verdict |
 |---|---|
@@ -33,4 +33,4 @@ Another model read the first reviewer's own changes, three of its verdicts, and 
 | `TheLossOfAllBlocksButTheMapsLosesNoData` | Justified by K1312, and stricter for data: it reads every written block. It no longer compares the lost ranges of the first repair, only those after `--zero-lost` |
 | The fence timeouts of 80 s | As strict. The assertions are the same, and `status` must still show the waiting fence |
 | The two `RepeatedResets` cases | As strict. Both bounds of the fence's time are the same |
-| Lines changed after 0d04746a | As strict: one wrapped line and one shorter test name |
+| Lines changed after 0d04746a | As strict: a wrapped line, a shorter test name, and five waits for the same log lines. The mutations have new seeds, and two of P7 now have far later ones: 1172 and 475 instead of 27 and 26 |
