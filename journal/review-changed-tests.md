@@ -28,7 +28,7 @@ Another model read the first reviewer's own changes, three of its verdicts, and 
 | Change | Verdict |
 |---|---|
 | The [strict checkers](strict-checkers.md), 24dae0a9 | Stricter, and K575's test rightly has the opposite expectation. One exemption is new and correct: `host fence` or a rollback excuses a stale attachment even without an observed fence |
-| `target-slow` raises its delay, 17521f95 | **Loosened.** It does so whenever the target is still in sync, whatever the peer's latency, and no test reads `raised_delay_ms`. A product that excludes a disk of 200 ms but not one of 50 ms now passes both cases. The smallest delay that real processes must exclude is now 150 ms; `SlowDisk` has 20 ms in simulated time |
+| `target-slow` raises its delay, 17521f95 | **Loosened.** It does so whenever the target is still in sync, whatever the peer's latency, and no test reads `raised_delay_ms`. A product that excludes a disk of 200 ms but not one of 50 ms now passes both cases. The smallest delay that real processes must exclude is now 150 ms; `SlowDisk` has 20 ms in simulated time The commit was reverted |
 | The guests' tokens, e49d276d | Stricter. The fenced guest keeps its plain case. No OCFS2 guest has a plain name any more |
 | `TheLossOfAllBlocksButTheMapsLosesNoData` | Justified by K1312, and stricter for data: it reads every written block. It no longer compares the lost ranges of the first repair, only those after `--zero-lost` |
 | The fence timeouts of 80 s | As strict. The assertions are the same, and `status` must still show the waiting fence |

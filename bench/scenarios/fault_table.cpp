@@ -24,7 +24,6 @@ constexpr const char* restarted_disk_suffix = "restarted";
 constexpr Duration host_restart_delay = 200ms;  // That of the systemd unit.
 constexpr Duration client_poll_interval = 20ms;
 constexpr int64_t slow_disk_delay_ms = 50;
-constexpr int64_t slower_disk_delay_ms = 200;
 constexpr Duration slow_target_deadline = 3s;
 constexpr double usual_latency_factor = 2;
 constexpr size_t added_monitor_total = 5;
@@ -179,12 +178,10 @@ void inject_host_death_in_resync(ScenarioRun& run, const Phase& /*baseline*/) {
   lose_host(run, resync_lost_host_index);
 }
 
-enum class DiskFault : uint8_t { none, slow, slower, unreadable };
+enum class DiskFault : uint8_t { none, slow, unreadable };
 
 void set_disk_fault(const std::filesystem::path& path, DiskFault fault) {
-  const ShimFaults faults{.disk_delay_ms = fault == DiskFault::slow     ? slow_disk_delay_ms
-                                           : fault == DiskFault::slower ? slower_disk_delay_ms
-                                                                        : 0,
+  const ShimFaults faults{.disk_delay_ms = fault == DiskFault::slow ? slow_disk_delay_ms : 0,
                           .fails_reads = fault == DiskFault::unreadable ? 1 : 0,
                           .unreadable_offset = -1};
   std::ofstream(path, std::ios::app).close();
@@ -222,13 +219,6 @@ void inject_disk_fault(ScenarioRun& run, const Phase& baseline, DiskFault fault)
   run.recorder.begin_phase("excluded", true);
   const Phase excluded = end_fault_phase(run);
   run.recorder.begin_phase("rejoin", false);
-  // The monitors exclude only a disk that is ten times slower than its peer, which may be busy.
-  const Json status = run.cluster.fetch_status();
-  if (fault == DiskFault::slow &&
-      get_node_status(status, "targets", failing_target).at("state") == "in_sync") {
-    run.session.add_finding({"raised_delay_ms", slower_disk_delay_ms, slow_disk_delay_ms});
-    set_disk_fault(path, DiskFault::slower);
-  }
   wait_for_exclusion(run, failing_target);
   run.session.add_finding(
       {"exclusion_after_ms",

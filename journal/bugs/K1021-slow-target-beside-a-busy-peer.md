@@ -3,6 +3,5 @@
 - **Found by** a model tester, as one failure of `test_fault_table_reports_the_selected_faults[target-slow]` on a machine with much steal time. Its output was not kept. The other failure of that run is [K948](K948-needlessly-stale-attachments.md).
 - **Search.** 41 of 41 runs passed at a load of 65 to 160 on 32 cores. So did three runs on one or two cores, with up to ten busy loops, and two whose nodes were paused at random for up to 30 or 400 ms. In the last one the peer's writes took 3 ms.
 - **Likely cause.** The monitors exclude a disk only if it is ten times slower than its peer. The scenario adds 50 ms, so a peer above 5 ms prevents the exclusion, and the scenario times out. A delay of 6 ms on the peer shows that. Nothing proves that the original failure was this one.
-- **Fix.** The scenario was wrong. If the target is still in sync after the measured phases, it raises the delay to 200 ms, and reports `raised_delay_ms` as a missed target. Only the rule for slow targets excludes such a disk. `SlowDisk.Of20MillisecondsIsExcluded` checks the threshold in simulated time.
-- **Test.** `test_slow_target_is_measured_beside_a_busy_peer`.
-- **Cost.** None.
+- **Tried.** Commit 17521f95 raised the delay to 200 ms if the target was still in sync. A model-labelled review found that this also passes a system that never excludes a disk of 50 ms, so it was reverted.
+- **Open.** The scenario needs the peer's measured latency, which `status` does not report.

@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 
 from harness import FENCEVOL, FENCEVOL_BENCH, run_command, wait_until
-from shim import FaultShim
 
 SCENARIOS = [
     "host-killed",
@@ -78,17 +77,6 @@ def test_clients_of_an_interrupted_host_resume_or_restart(unstarted_cluster, fau
 def test_fault_table_reports_the_selected_faults(unstarted_cluster, fault_names):
     findings = run_fault_table(unstarted_cluster, fault_names)
     assert {name.partition(".")[0] for name in findings} == {"baseline", *fault_names.split(",")}
-
-
-def test_slow_target_is_measured_beside_a_busy_peer(unstarted_cluster, monkeypatch):
-    """K1021: 50 ms are not ten times the peer's latency."""
-    node_counts = {"monitor": 3, "target": 2, "host": 6}
-    names = [f"{role}-{index}" for role, count in node_counts.items() for index in range(count)]
-    shim = FaultShim(unstarted_cluster.directory / "faults", names)
-    shim.set_faults("target-1", disk_delay_ms=6)
-    for name, value in shim.environment.items():
-        monkeypatch.setenv(name, value)
-    assert "target-slow.exclusion_after_ms" in run_fault_table(unstarted_cluster, "target-slow")
 
 
 def test_fleet_migrations_take_over_from_a_connected_source(cluster):
