@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 from collections.abc import Callable, Iterator, Sequence
+from typing import Any
 from unittest import mock
 
 from harness import FENCEVOL, Argument, Cluster, create_cluster
@@ -33,7 +34,7 @@ def start_with_shim(
     return shim
 
 
-def set_pair_faults(shim: FaultShim, pair: int, **faults: int) -> None:
+def set_pair_faults(shim: FaultShim, pair: int, **faults: Any) -> None:
     for index in (2 * pair, 2 * pair + 1):
         shim.set_faults(f"target-{index}", **faults)
 
