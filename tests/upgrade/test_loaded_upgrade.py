@@ -233,7 +233,7 @@ class Upgrade:
     def finish_upgrade(self, release):
         self.run_cluster_command("up")
         self.run_cli("check")
-        if release != "328edd5":
+        if release in ("a6518d9", "3321fdc"):
             self.run_cli("check", "--repair")
         self.run_cli("disk", "set", "shared", "--shared")
 
@@ -267,7 +267,11 @@ def test_every_block_survives_crashes_during_the_upgrade(unstarted_cluster, rele
     # A crash has interrupted a conversion if two processes of one target have converted checksums.
     last_count = upgrade.count_converting_targets(cluster.targets)
     print(f"{last_count} targets have converted checksums after the last crash")
-    assert upgrade.converting_process_count + last_count > len(cluster.targets)
+    conversion_count = upgrade.converting_process_count + last_count
+    if release == "49ed8567":
+        assert conversion_count == 0  # Its stores have the current format.
+    else:
+        assert conversion_count > len(cluster.targets)
     upgrade.run_cli("scrub")
     # A repair from the peer would hide a wrong checksum from the reads.
     for target in json.loads(upgrade.run_cli("statistics")):
