@@ -6,6 +6,6 @@ Found by a model tester, in a guest with `clearcpuid=avx`.
 
 **Fix.** `__builtin_cpu_supports`, which also reads XCR0, decides whether the provider is offered, and whether the library may select AVX-512.
 
-**Test.** `test_cluster_runs_if_the_kernel_disables_avx`. The emulator has no AVX-512, so a kernel that disables only that is untested.
+**Test.** `test_nodes_start_if_the_kernel_disables_avx`. The emulator has no AVX-512, so a kernel that disables only that is untested.
 
 **Cost.** Such a machine uses OpenSSL's cipher.

@@ -31,7 +31,7 @@ def test_runtime_tests_pass(guests, directory):
 
 
 @pytest.mark.parametrize("kernel_argument", ["clearcpuid=avx", "noxsave"])
-def test_cluster_runs_if_the_kernel_disables_avx(guests, directory, kernel_argument):
+def test_nodes_start_if_the_kernel_disables_avx(guests, directory, kernel_argument):
     """K961: CPUID still reports AVX2."""
     options = ["-m", "1024", "-cpu", "max", "-append", f"{KERNEL_ARGUMENTS} {kernel_argument}"]
     guest = guests.boot_guest(build_initramfs(directory / "initramfs", [FENCEVOL]), options)
