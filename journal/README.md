@@ -90,6 +90,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 
 - [baseline](baseline.md): The version that later ones are measured against
 - [main-job](main-job.md): Alternating runs of the full job, from the first release on
+- [time-table](time-table.md): Where a saved write's time goes on a drive, beside the limit
 - [roofline](roofline.md): Where the fleet job's time goes, what each change gained, and each goal's bottleneck
 - [slow-disk](slow-disk.md): The tail of a long run, and compaction while the disk is slow
 - [fault-table](fault-table.md): Every fault at full load, and the comparison with Ceph
