@@ -127,7 +127,10 @@ def test_throttled_write_to_another_pair_fails_after_the_unlock(two_pairs):
 
 @pytest.mark.parametrize("has_token", [False, True])
 def test_write_to_another_pair_fails_after_a_fence_in_the_locks_pair(two_pairs, has_token):
-    """Another host waits for the paused one in pair 0 only."""
+    """The next holder waits for the paused host in pair 0 only.
+
+    A background scan can wait for it in pair 1 too. No client of a shared disk survives that fence.
+    """
     host, other_host = two_pairs.hosts
     export = attach_export(host, "data") if has_token else "data"
     with QemuClient(host, export, 0) as child, Disk(other_host, "locks") as next_holder:
@@ -140,8 +143,15 @@ def test_write_to_another_pair_fails_after_a_fence_in_the_locks_pair(two_pairs, 
                 host.resume_process()
             wait_until(lambda: "stale (process, disk)" in host.read_log(), "the host is fenced")
             assert not child.run_request("write 0 4k")
-        if has_token:  # Pair 1 may have fenced the host too, which only an attachment survives.
-            wait_until(lambda: child.run_request("write 0 4k"), "the host has seen the close")
+
+        def is_fenced_in_second_pair():
+            events = two_pairs.list_events("fencing")
+            return any((event["subject"], event["pair"]) == (host.name, 1) for event in events)
+
+        wait_until(
+            lambda: child.run_request("write 0 4k") or is_fenced_in_second_pair(),
+            "the host has seen the close",
+        )
 
 
 def test_lost_lock_refuses_plain_writes_of_any_process_but_no_token(cluster):
