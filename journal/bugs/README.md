@@ -498,3 +498,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1320](K1320-upgrade-revokes-a-running-vm.md): The upgrade fails a running VM that has a stale disk from an earlier crash
 - [K1321](K1321-crash-of-the-source-fails-its-successor.md): A crash of the source's host process fails a migrated VM that reads
 - [K1322](K1322-crash-during-an-unplug.md): A host's crash during the detach of several disks fails the token's other disks
+- [K1340](K1340-unaligned-search-in-a-store.md): A test damages the wrong block in one of 256 stores
+- [K1341](K1341-lock-test-expects-a-resumption.md): A lock test expects a shared attachment to survive a fence

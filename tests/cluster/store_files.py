@@ -25,6 +25,19 @@ def write_bytes_at(path: Path, offset: int, data: bytes) -> None:
         os.fsync(file.fileno())
 
 
+def find_block_offset(path: Path, block: bytes) -> int:
+    """Returns the first aligned offset of `block`.
+
+    A batch header ends with a random byte of the store's nonce, so an unaligned search for a block
+    of equal bytes can match one byte early.
+    """
+    content = path.read_bytes()
+    for offset in range(0, len(content), len(block)):
+        if content.startswith(block, offset):
+            return offset
+    raise AssertionError(f"{path} has no block that starts with {block[:16].hex()}")
+
+
 def create_sparse_file(path: Path, size: int) -> Path:
     with path.open("wb") as file:
         file.truncate(size)

@@ -10,7 +10,9 @@ import time
 
 from clients import open_disk, run_qemu_io
 from harness import MIB, wait_until
-from store_files import create_sparse_file, get_store_path, wait_for_reason, write_bytes_at
+from store_files import (
+    create_sparse_file, find_block_offset, get_store_path, wait_for_reason, write_bytes_at
+)
 from test_alert_inputs import fetch_cluster_values
 from test_damaged_log_end import BLOCK_SIZE, expect_data, flip_bit, tear_log
 from test_misread_blocks import stop_target_with_the_last_good_copy
@@ -236,7 +238,7 @@ def test_replaced_target_with_a_damaged_log_end_can_be_forced(unstarted_cluster,
             handle.pwrite(block, index * BLOCK_SIZE, nbd.CMD_FLAG_FUA)
         cluster.cut_power([replaced])
     path = get_store_path(replaced)
-    offsets = [path.read_bytes().index(block) for block in blocks]
+    offsets = [find_block_offset(path, block) for block in blocks]
     if damage == "torn":
         tear_log(path, offsets[-1])
     else:

@@ -13,6 +13,7 @@ from store_files import (
     assert_written_disk_is_intact,
     create_written_disk,
     erase_runtime_directory,
+    find_block_offset,
     get_store_path,
     stop_second_target,
     wait_for_reason,
@@ -107,7 +108,7 @@ def test_damaged_batch_headers_need_force_only_if_they_are_consecutive(cluster, 
     writes = [f"write -f -P {pattern} {8192 + 4 * i}k 4k" for i, pattern in enumerate(patterns)]
     run_qemu_io(cluster.hosts[0], disk, *writes)
     target.kill_process()
-    data_offset = get_store_path(target).read_bytes().index(bytes([patterns[1]]) * BLOCK_SIZE)
+    data_offset = find_block_offset(get_store_path(target), bytes([patterns[1]]) * BLOCK_SIZE)
     damage_blocks(target, [data_offset - BLOCK_SIZE, data_offset + BLOCK_SIZE][:damaged_count])
     target.start_process()
     peer.start_process()

@@ -4,6 +4,7 @@ from clients import run_qemu_io
 from store_files import (
     assert_written_disk_is_intact,
     create_written_disk,
+    find_block_offset,
     get_store_path,
     stop_second_target,
 )
@@ -25,7 +26,7 @@ def test_only_current_target_starts_with_an_unreadable_sector(unstarted_scenario
         writes = [f"write -f -P {pattern} 8M 4k", "write -f -P 1 8196k 4k"]
         run_qemu_io(cluster.hosts[0], disk, *writes)
         scenario.kill_nodes(target)
-        offset = get_store_path(target).read_bytes().index(bytes([pattern]) * BLOCK_SIZE)
+        offset = find_block_offset(get_store_path(target), bytes([pattern]) * BLOCK_SIZE)
         offset += block_distance * BLOCK_SIZE if block_distance else -(offset % SEGMENT_SIZE)
         scenario.shim.set_faults(target.name, unreadable_offset=offset)
         scenario.start_nodes(target)

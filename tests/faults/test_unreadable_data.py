@@ -5,7 +5,7 @@ import json
 from clients import connect_handle, run_qemu_io
 from harness import MIB
 from store_damage import corrupt_blocks
-from store_files import get_store_path, stop_second_target, wait_for_reason
+from store_files import find_block_offset, get_store_path, stop_second_target, wait_for_reason
 
 BLOCK_SIZE = 4096
 BAD_INDEX = 200
@@ -35,7 +35,7 @@ def test_operator_ends_the_wait_of_a_resync_for_a_bad_sector(unstarted_scenario)
     (source, joiner), disk = scenario.targets, cluster.create_disk()
     stop_second_target(cluster)
     run_qemu_io(cluster.hosts[0], disk, "write -P 1 0 2M", f"write -P 2 {BAD_RANGE}")
-    offset = get_store_path(source).read_bytes().index(BAD_BLOCK)
+    offset = find_block_offset(get_store_path(source), BAD_BLOCK)
     scenario.shim.set_faults(source.name, unreadable_offset=offset)
     scenario.start_nodes(joiner)
     wait_for_reason(cluster, source, "--allow-degraded")
