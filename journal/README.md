@@ -65,6 +65,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [extent-allocation](extent-allocation.md): Reservations, the catalog and the online check
 - [metadata-repair](metadata-repair.md): Lost metadata blocks, write intents and the online repair
 - [metadata-contention](metadata-contention.md): Contention on the volume's metadata
+- [metadata-writes](metadata-writes.md): What a first write costs in metadata, and when a write intent pays
 - [snapshot-catalog](snapshot-catalog.md): Snapshots and clones in the catalog, and merging layers
 - [request-dependencies](request-dependencies.md): Committing the metadata that a request or a merge relies on, whoever changed it
 - [giving-up-copies](giving-up-copies.md): The evidence on which a merge or a move frees its source

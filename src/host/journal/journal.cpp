@@ -9,6 +9,10 @@ namespace fencevol {
 namespace {
 
 constexpr size_t checkpoint_step_block_count = 8;
+// A change is recent for the metadata timeout divided by this. A write intent costs one more write,
+// so only a block with a recent change gets or keeps one (journal/metadata-writes.md).
+constexpr int recent_change_divisor = 5;
+constexpr Duration change_time_retention = 10min;
 constexpr uint64_t min_ring_block_count = 4;
 constexpr uint64_t cache_size_per_ring_block = 16 * block_size;
 // A store accepts about this fraction of its capacity as metadata beyond its quotas.
@@ -82,10 +86,18 @@ void Transaction::write_delta(BlockPin& pin, size_t payload_offset, ByteView dat
 
   MetadataBlockHeader header = get_block_header(block);
   if (is_deferred_) {
-    if (std::exchange(header.intent, journal_->intent_) == journal_->intent_) {
+    const bool is_isolated = journal_->record_deferrable_change(delta.block);
+    if (header.intent == journal_->intent_ ||
+        std::ranges::count(write_through_blocks_, delta.block) != 0) {
       return;
     }
-    journal_->intent_blocks_.insert(delta.block);
+    if (is_isolated) {
+      increment_counter<"transaction.write_intent_skipped">();
+      header.intent = {};
+    } else {
+      header.intent = journal_->intent_;
+      journal_->intent_blocks_.insert(delta.block);
+    }
   }
   header.uses_write_intents = 1;
   set_block_header(block, header);
@@ -255,6 +267,18 @@ void Journal::grant_space() {
   }
 }
 
+// A block without a known change is new to this host, which usually goes on to fill it.
+bool Journal::record_deferrable_change(BlockIndex block) {
+  const TimePoint now = context_.loop.get_time();
+  const auto entry = change_times_.try_emplace(block, now).first;
+  return std::exchange(entry->second, now) < get_recent_change_start();
+}
+
+TimePoint Journal::get_recent_change_start() const {
+  return context_.loop.get_time() -
+         context_.node.settings.host.get_metadata_timeout() / recent_change_divisor;
+}
+
 JournalPosition Journal::append_record(ByteView record) {
   while (!record.empty()) {
     const uint64_t sequence = end_position_ / journal_payload_size;
@@ -341,15 +365,23 @@ void Journal::continue_checkpoint(BlockIndex first_block) {
     volume_.flush(*journal_group_, [this, last = blocks.back()] { continue_checkpoint(last + 1); });
     return;
   }
-  clear_write_intents();
-  volume_.flush(*metadata_group_, [this, end = end_position_, count = appended_count_] {
+  const bool is_urgent = is_checkpoint_urgent();
+  clear_write_intents(is_urgent ? get_recent_change_start() : TimePoint::max());
+  volume_.flush(*metadata_group_, [this, is_urgent, end = end_position_, count = appended_count_] {
     is_checkpoint_running_ = false;
     record_checkpoint(end, count);
+    if (is_urgent) {
+      checkpoint_timer_->start_unless_pending(context_.node.settings.host.get_metadata_timeout());
+    }
   });
 }
 
-void Journal::clear_write_intents() {
-  std::erase_if(intent_blocks_, [this](BlockIndex block) { return try_clear_write_intent(block); });
+void Journal::clear_write_intents(TimePoint end_time) {
+  std::erase_if(intent_blocks_, [&](BlockIndex block) {
+    const auto change = change_times_.find(block);
+    return (change == change_times_.end() || change->second < end_time) &&
+           try_clear_write_intent(block);
+  });
 }
 
 void Journal::clear_write_intent(BlockIndex block) {
@@ -380,6 +412,9 @@ void Journal::record_checkpoint(JournalPosition position, uint64_t transaction_c
   replay_position_ = std::max(replay_position_, position);
   record_commit(position);
   checkpointed_count_ = std::max(checkpointed_count_, transaction_count);
+  erase_if(change_times_, [now = context_.loop.get_time()](const auto& change) {
+    return now - change.second > change_time_retention;
+  });
   grant_timer_->start_unless_pending(0s);
   schedule_checkpoint();
 }

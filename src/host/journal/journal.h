@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include <deque>
 #include <map>
@@ -37,8 +38,8 @@ class Transaction {
   ~Transaction();
 
   // Leaves the blocks to the next checkpoint, except that a block is first written in place with
-  // this host's WriteIntent. Only for blocks whose readers tolerate BlockState::incomplete. Call it
-  // before the first write.
+  // this host's WriteIntent, or without it if the block changes rarely. Only for blocks whose
+  // readers tolerate BlockState::incomplete. Call it before the first write.
   void defer_write_back() { is_deferred_ = true; }
 
   // Changes the payload of the exclusively pinned block at once. Only differing bytes are logged.
@@ -129,6 +130,9 @@ class Journal {
   bool has_space(uint32_t size) const;
   void release_space(uint32_t size);
   void grant_space();
+  // Returns whether the change is isolated, so that a write intent would save no write.
+  bool record_deferrable_change(BlockIndex block);
+  TimePoint get_recent_change_start() const;
   JournalPosition append_record(ByteView record);
   void record_commit(JournalPosition position);
   void schedule_checkpoint();
@@ -136,7 +140,8 @@ class Journal {
   void start_checkpoint();
   void continue_checkpoint(BlockIndex first_block);
   void record_checkpoint(JournalPosition position, uint64_t transaction_count);
-  void clear_write_intents();
+  // Of the blocks whose last change precedes `end_time`.
+  void clear_write_intents(TimePoint end_time = TimePoint::max());
   // Returns false if a later attempt may succeed.
   bool try_clear_write_intent(BlockIndex block, bool writes_through = false);
   Task<Status> pin_ring_block(BlockIndex block, BlockPin& output);
@@ -149,6 +154,7 @@ class Journal {
   std::vector<BlockPin> ring_;
   WriteIntent intent_;
   std::set<BlockIndex> intent_blocks_;  // Those whose `intent_` the next checkpoint clears.
+  boost::unordered_flat_map<BlockIndex, TimePoint> change_times_;  // Of deferrable changes.
 
   std::map<BlockIndex, JournalPosition> change_positions_;  // Each is beyond committed_position_.
 

@@ -50,6 +50,23 @@ TEST_F(LostJournalTest, OnlyHolesOfMapBlocksChangedSinceTheCheckpointAreLost) {
   expect_deletion_frees_everything();
 }
 
+// The stored batch still lists the extent, because the writes to the second map block precede it.
+TEST_F(LostJournalTest, AnIsolatedFirstWriteLeavesItsMapBlockIntact) {
+  DiskHandle& victim = open_disk(1, "victim");
+  EXPECT_TRUE(write_extents(victim, 10, 11, 7));
+  simulator.run_for(2 * HostSettings{}.checkpoint_timeout);
+  EXPECT_TRUE(write_extents(victim, entries_per_map_block + 1, entries_per_map_block + 3, 7));
+  EXPECT_TRUE(write_extents(victim, 11, 12, 8));
+  flush_disk(victim);
+  fence_after_failover();
+  const Ranges lost_ranges = list_lost_ranges();
+  ASSERT_NE(lost_ranges, Ranges{});
+  EXPECT_GE(lost_ranges.front().offset, map_block_span);
+  expect_other_disks_work(1);
+  EXPECT_EQ(repair_and_check(), lost_ranges);
+  EXPECT_EQ(read_value(open_disk(2, "victim"), 11 * mebibyte), 8);
+}
+
 TEST_F(LostJournalTest, ACheckpointMakesTheWholeJournalObsolete) {
   save_first_writes("victim", 10, 20);
   simulator.run_for(HostSettings{}.checkpoint_timeout);

@@ -102,6 +102,20 @@ class JournalTest : public ShardFixture {
     simulator.run_task(journal->commit(position));
   }
 
+  void change_block(BlockIndex block) {
+    Transaction transaction =
+        simulator.run_task(journal->start_transaction(get_transaction_size(1, sizeof(uint64_t))));
+    transaction.defer_write_back();
+    BlockPin pin =
+        *simulator.run_task(pin_metadata_block(*hosts[0].volume, block, LockMode::exclusive));
+    transaction.write_value(pin, ++transaction_count);
+    position = transaction.finish();
+  }
+
+  bool has_stored_intent(BlockIndex block) {
+    return get_block_header(logs[0]->get_blocks().at(block)).intent != WriteIntent{};
+  }
+
   Result<ReplaySummary> replay(StorageCopy& storage, HostIdentity host = writer) {
     return simulator.run_task(replay_journal(storage, host));
   }
@@ -236,15 +250,6 @@ TEST_F(JournalTest, ACheckpointOfManyBlocksIsCommittedInSteps) {
   constexpr BlockIndex first_block = block_count;  // The earlier ones already have the intent.
   constexpr BlockIndex changed_count = 100;
   open_journal();
-  const auto change_block = [&](BlockIndex block) {
-    Transaction transaction =
-        simulator.run_task(journal->start_transaction(get_transaction_size(1, sizeof(uint64_t))));
-    transaction.defer_write_back();
-    BlockPin pin =
-        *simulator.run_task(pin_metadata_block(*hosts[0].volume, block, LockMode::exclusive));
-    transaction.write_value(pin, ++transaction_count);
-    position = transaction.finish();
-  };
   const auto count_blocks_without_intent = [&] {
     return std::ranges::count_if(logs[0]->get_blocks(), [&](const auto& entry) {
       return entry.first >= first_block && entry.first < first_block + changed_count &&
@@ -271,6 +276,50 @@ TEST_F(JournalTest, ACheckpointOfManyBlocksIsCommittedInSteps) {
   for (uint64_t index = 1; index < changed_count; ++index) {
     EXPECT_EQ(storage.get_counter(first_block + index), changed_count + index + 1);
   }
+}
+
+TEST_F(JournalTest, AnIsolatedChangeIsWrittenInPlaceOnlyOnce) {
+  constexpr BlockIndex block = block_count;
+  open_journal();
+  change_block(block);
+  simulator.run_for(2 * HostSettings{}.checkpoint_timeout);
+  change_block(block);
+  simulator.run_task(journal->commit(position));
+  EXPECT_FALSE(has_stored_intent(block));
+  EXPECT_EQ(StorageCopy(*logs[0]).get_counter(block), 2);
+  const Lsn lsn = logs[0]->get_state().position.lsn;
+  ASSERT_TRUE(simulator.run_until([&] { return journal->get_transaction_count() == 0; }));
+  EXPECT_EQ(logs[0]->get_state().position.lsn, lsn);
+}
+
+TEST_F(JournalTest, ChangesThatFollowAnIsolatedOneAreDeferredUnderAnIntent) {
+  constexpr BlockIndex block = block_count;
+  open_journal();
+  change_block(block);
+  simulator.run_for(2 * HostSettings{}.checkpoint_timeout);
+  for (int count = 0; count < 10; ++count) {
+    change_block(block);
+  }
+  simulator.run_task(journal->commit(position));
+  EXPECT_TRUE(has_stored_intent(block));
+  StorageCopy storage(*logs[0]);
+  EXPECT_EQ(storage.get_counter(block), 3);
+  ASSERT_TRUE(replay(storage));
+  EXPECT_EQ(storage.get_counter(block), 11);
+}
+
+TEST_F(JournalTest, ACheckpointForSpaceLeavesRecentIntentsToTheNextCheckpoint) {
+  constexpr BlockIndex block = block_count;
+  open_journal({.cache_size = 256 * kibibyte});
+  do {
+    change_block(block);
+    simulator.run_for(1ms);
+  } while (journal->get_transaction_count() != 0);
+  ASSERT_LT(transaction_count * 1ms, HostSettings{}.checkpoint_timeout / 2);
+  EXPECT_EQ(StorageCopy(*logs[0]).get_counter(block), transaction_count);
+  EXPECT_TRUE(has_stored_intent(block));
+  simulator.run_for(HostSettings{}.checkpoint_timeout + 10ms);
+  EXPECT_FALSE(has_stored_intent(block));
 }
 
 TEST_F(JournalTest, ASlotIsNotReusedBeforeItsBlocksAreCommittedInPlace) {
