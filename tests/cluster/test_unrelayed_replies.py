@@ -10,9 +10,17 @@ from pathlib import Path
 import nbd
 import pytest
 
-from attachments import attach_export, get_token, open_refused_export
-from clients import COMMAND_WRITE, QemuClient, RawClient, connect_handle, open_disk, run_qemu_io
-from harness import get_thread_states, wait_until
+from attachments import attach_export, attach_successor, get_token, open_refused_export
+from clients import (
+    COMMAND_READ,
+    COMMAND_WRITE,
+    QemuClient,
+    RawClient,
+    connect_handle,
+    open_disk,
+    run_qemu_io,
+)
+from harness import MIB, get_thread_states, wait_until
 from test_hidden_clients import start_socat
 
 
@@ -73,6 +81,23 @@ def test_client_of_any_name_resumes_only_if_it_has_read_its_reply(cluster, is_re
         run_qemu_io(host, export, "write 0 4k")
     else:
         assert "is stale" in open_refused_export(host, export)
+
+
+def test_host_stops_cleanly_with_a_waiting_write_and_a_large_read(cluster, monkeypatch):
+    """K1370: the write is withdrawn, and the disk is closed before the read's reply is sent."""
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    host.stop_process()
+    # The allocator then overwrites each object that is freed.
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.perturb=165:glibc.malloc.tcache_count=0")
+    host.start_process()
+    with RawClient(host) as client:
+        client.open_export(attach_successor(host, attach_export(cluster.hosts[1], disk)))
+        client.send_request(COMMAND_READ, MIB, MIB)
+        assert client.receive_error() == 0
+        client.send_request(COMMAND_WRITE, 0, 4, b"data")
+        host.wait_for_log("waits for its handover")
+        host.stop_process()
+    assert host.read_log().count("info: stopped") == 2
 
 
 @contextlib.contextmanager

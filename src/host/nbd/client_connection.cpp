@@ -334,6 +334,9 @@ Task<> ClientConnection::close_disk() {
     session_->mark_connection_broken();
   }
   co_await session_->close_disk(is_clean_stop ? CloseReason::clean_stop : CloseReason::disconnect);
+  if (transmission_) {
+    transmission_->set_disk(nullptr);
+  }
   if (!is_clean_stop && has_reported_reconnect_ && session_->has_block_nodes()) {
     pair_->get_pending_reconnects().on_writer_closed(session_->get_client(), disk_id);
   }

@@ -91,7 +91,7 @@ class Transmission {
   void set_paused(bool is_paused) {
     max_request_count_ = is_paused ? 0 : limits_.max_requests_per_connection;
   }
-  // Requires is_idle(). `disk` may be null while it is paused.
+  // Requires is_idle(). `disk` may be null while it is paused or stopped.
   void set_disk(DiskHandle* disk);
   bool has_application_commands() const { return applications_ != nullptr; }
 
