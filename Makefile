@@ -1,5 +1,5 @@
 # Each target first installs the Debian packages that it needs and that are missing.
-.PHONY: build package test upgrade-test debian-test openstack-test demo lint clean
+.PHONY: build package test operator-test upgrade-test debian-test openstack-test demo lint clean
 
 build:
 	@scripts/install-packages build
@@ -13,6 +13,15 @@ package:
 test:
 	@scripts/install-packages build test
 	@scripts/run-tests $(STAGES)
+
+# Longer runs of the random operator than `make test` has time for. OPERATOR_SEED is the first seed.
+OPERATOR_SEED ?= 1
+operator-test:
+	@scripts/install-packages build test
+	@scripts/build release simulate installed_files
+	@build/tests/simulate --operator --seed $(OPERATOR_SEED) --count 10000
+	@/usr/bin/python3 -m pytest -q -n 4 tests/faults/test_random_operator.py \
+		--operator-seeds $(OPERATOR_SEED):20 --fault-duration 120
 
 # It builds the earlier releases from the git history, which `make test` has no time for.
 upgrade-test:

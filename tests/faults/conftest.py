@@ -11,14 +11,16 @@ from scenario import HOST_COUNT, create_scenario
 
 def pytest_addoption(parser):
     parser.addoption("--seeds", default="1:4", help="FIRST:COUNT for test_random_faults")
+    parser.addoption("--operator-seeds", default="1:1", help="FIRST:COUNT for the random operator")
     parser.addoption("--fault-duration", type=float, default=25, help="seconds for each seed")
     parser.addoption("--save-failures", type=Path, help="directory for their logs and histories")
 
 
 def pytest_generate_tests(metafunc):
-    if "seed" in metafunc.fixturenames:
-        first_seed, count = map(int, metafunc.config.getoption("seeds").split(":"))
-        metafunc.parametrize("seed", range(first_seed, first_seed + count))
+    for name in ("seed", "operator_seed"):
+        if name in metafunc.fixturenames:
+            first_seed, count = map(int, metafunc.config.getoption(f"{name}s").split(":"))
+            metafunc.parametrize(name, range(first_seed, first_seed + count))
 
 
 @pytest.fixture

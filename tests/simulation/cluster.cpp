@@ -124,6 +124,7 @@ void SimulatedCluster::start_node(ClusterNode& node) {
   record_crash_drain(node);
   node.process_start_time = get_time();
   node.may_exit = false;
+  node.is_stop_requested = false;
   node.node = nullptr;
   node.process = &node.machine.start_process(node.get_name());
   node.process->get_main_loop().post([&node] {
@@ -135,6 +136,7 @@ void SimulatedCluster::request_stop(ClusterNode& node) {
   if (!node.is_running()) {
     return;
   }
+  node.is_stop_requested = true;
   if (node.role == Role::host) {
     for (size_t pair = 0; pair <= other_pairs_.size(); ++pair) {
       get_pair(pair).observer_.record_stop_request(node.index);
@@ -262,6 +264,21 @@ std::optional<Violation> SimulatedCluster::find_violation() {
   // A wrong answer matters more than a stall that it may have caused.
   std::optional<Violation> violation = check_history(history_);
   return violation ? violation : violation_;
+}
+
+std::optional<Violation> SimulatedCluster::find_violation_in_any_pair() {
+  std::optional<Violation> violation = find_violation();
+  for (const std::unique_ptr<SimulatedCluster>& pair : other_pairs_) {
+    for (size_t host = 0; host < history_.hosts.size(); ++host) {
+      pair->history_.hosts[host].disruptions = history_.hosts[host].disruptions;
+      pair->history_.hosts[host].silences = history_.hosts[host].silences;
+    }
+    if (std::optional<Violation> found = violation ? std::nullopt : pair->find_violation()) {
+      found->message = fmt::format("pair {}: {}", pair->get_config().pair, found->message);
+      violation = std::move(found);
+    }
+  }
+  return violation;
 }
 
 // The newest process of a host drains the log of the last epoch that started before that process.

@@ -21,6 +21,7 @@ struct ClusterNode {
   SimulatedProcess* process = nullptr;  // The newest one.
   Node* node = nullptr;                 // Valid while is_running(), once the process has run.
   bool may_exit = false;                // A fault allows this process to exit with an error.
+  bool is_stop_requested = false;       // Of the newest process.
   DiskSnapshot formatted_disk;
   Duration process_start_time{};
 };
@@ -36,6 +37,7 @@ class SimulatedCluster {
   SimulatedCluster& get_pair(size_t index) {
     return index == 0 ? *this : *other_pairs_.at(index - 1);
   }
+  size_t count_pairs() const { return other_pairs_.size() + 1; }
   Simulator& get_simulator() { return simulator_; }
   SimulatedNetwork& get_network() { return simulator_.get_network(); }
   Random& get_random() { return simulator_.get_random(); }
@@ -84,6 +86,8 @@ class SimulatedCluster {
   const std::optional<Violation>& get_violation() const { return violation_; }
   // Checks the history so far, and then returns the first violation, if any.
   std::optional<Violation> find_violation();
+  // Requires that this is pair 0, in whose history the faults are recorded.
+  std::optional<Violation> find_violation_in_any_pair();
 
  private:
   SimulatedCluster(SimulatedCluster& first, PairIndex pair);

@@ -111,7 +111,7 @@ Task<> inject_sequential_faults(FaultContext& context, Duration deadline) {
     Status status = co_await cluster.wait_until_healthy(60s);
     // K502: an old copy that was made during a write opens only by the operator's order.
     if (const ClusterNode* stale = context.stale_nodes[Role::target]; !status && stale != nullptr) {
-      if (co_await open_torn_old_copy(context, static_cast<TargetId>(stale->index))) {
+      if (co_await open_torn_old_copy(context, cluster, static_cast<TargetId>(stale->index))) {
         status = co_await cluster.wait_until_healthy(60s);
       }
     }

@@ -53,7 +53,17 @@ ClusterNode* FaultContext::claim_node(Role role, std::optional<size_t> index) {
   return node;
 }
 
+ClusterNode& FaultContext::draw_node() {
+  return next_node != nullptr ? *std::exchange(next_node, nullptr)
+                              : random.draw_element(cluster.get_all_nodes());
+}
+
 ClusterNode* FaultContext::claim_any_node() {
+  if (ClusterNode* node = std::exchange(next_node, nullptr)) {
+    return node->is_running() && claimed_machines_.insert(node->machine.get_index()).second
+               ? node
+               : nullptr;
+  }
   return claim_node(
       random.draw_one_of({Role::monitor, Role::target, Role::target, Role::host, Role::host}));
 }

@@ -36,6 +36,8 @@ class FaultContext {
   // Returns null if no node of `role` is free and running.
   ClusterNode* claim_node(Role role, std::optional<size_t> index = {});
   ClusterNode* claim_any_node();
+  // Returns and clears `next_node`, or returns a random node if that is null.
+  ClusterNode& draw_node();
   // Starts the node if it is not running.
   void release_node(ClusterNode& node);
 
@@ -51,7 +53,11 @@ class FaultContext {
   std::map<size_t, SpareMachine> spare_machines;  // By machine.
   std::map<std::string, uint64_t> fault_counts;
   bool is_operator_busy = false;
-  bool may_discard_data = false;  // By forcing a target.
+  bool may_discard_data = false;     // By forcing a target.
+  ClusterNode* next_node = nullptr;  // For the next claim_any_node() or draw_node().
+  // Runs, if it is set, from the stop of a target that may later be forced.
+  Function<Task<>()> run_during_outage;
+  uint64_t max_resync_write_count = 40;  // Until the source of that target's resync is lost.
 
  private:
   std::set<size_t> claimed_machines_;
@@ -90,6 +96,8 @@ Task<> partition_randomly(FaultContext& context);
 Task<> cut_links_by_role(FaultContext& context);
 Task<> isolate_node(FaultContext& context);
 Task<> slow_down_links(FaultContext& context);
+// Cuts one or both directions between draw_node() and some of the targets.
+Task<> stall_target_links(FaultContext& context);
 Task<> reset_connections(FaultContext& context);
 Task<> reset_host_sessions_repeatedly(FaultContext& context);
 
@@ -106,6 +114,7 @@ Task<> run_exclusively(FaultContext& context, Task<> episode);
 
 // Faults beyond the fault model, after which the operator runs `force`.
 Task<> force_target_after_data_loss(FaultContext& context);
+Task<> force_target_of_pair(FaultContext& context, SimulatedCluster& pair);
 Task<> force_rebooted_monitors(FaultContext& context);
 // No other fault may be active, since a host or target must offer the newest view.
 Task<> force_monitors_after_disk_loss(FaultContext& context);

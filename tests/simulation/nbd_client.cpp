@@ -17,6 +17,22 @@ Outcome convert_error(uint32_t error) {
                                         : Outcome::failure;
 }
 
+Bytes encode_allocation_query(std::string_view export_name) {
+  Bytes data;
+  const auto append_number = [&data](uint32_t value) {
+    const nbd::Big32 number = value;
+    std::ranges::copy(nbd::get_wire_bytes(number), std::back_inserter(data));
+  };
+  const auto append_text = [&](std::string_view text) {
+    append_number(text.size());
+    data.insert(data.end(), text.begin(), text.end());
+  };
+  append_text(export_name);
+  append_number(1);
+  append_text(nbd::allocation_context_name);
+  return data;
+}
+
 }  // namespace
 
 void NbdClient::open_export(const std::string& socket_path, std::string export_name,
@@ -99,6 +115,10 @@ size_t NbdClient::parse_greeting(ByteView data) {
   if (use_structured_replies_) {
     send_bytes(nbd::encode_option(nbd::option_structured_reply));
   }
+  if (has_allocation_context_) {
+    send_bytes(
+        nbd::encode_option(nbd::option_set_meta_context, encode_allocation_query(export_name_)));
+  }
   send_bytes(nbd::encode_option(nbd::option_go, nbd::encode_export_query(export_name_)));
   return sizeof(nbd::Greeting);
 }
@@ -165,6 +185,8 @@ size_t NbdClient::parse_chunk(ByteView data) {
     FENCEVOL_CHECK(offset < request.reply.data.size() &&
                    offset + bytes.size() <= request.reply.data.size());
     std::ranges::copy(bytes, &request.reply.data[offset]);
+  } else if (header.type == nbd::chunk_block_status) {
+    request.reply.data.assign(payload.begin() + sizeof(nbd::Big32), payload.end());
   } else if (header.type != nbd::chunk_none) {
     FENCEVOL_CHECK(header.type == nbd::chunk_error, "type={}", header.type.value());
     request.reply.outcome = convert_error(nbd::load_structure<nbd::ErrorChunk>(payload).error);

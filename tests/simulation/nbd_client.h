@@ -22,6 +22,9 @@ class NbdClient final : private StreamHandler {
 
   void open_export(const std::string& socket_path, std::string export_name,
                    bool use_structured_replies, Callback<NbdReply> done);
+  // For the later opens, which then need structured replies. The reply to a block status request
+  // has its descriptors.
+  void select_allocation_context() { has_allocation_context_ = true; }
   // Instead of open_export(). The reply's data is an encoded AttachmentReply.
   void send_attachment_request(const std::string& socket_path, Bytes request,
                                Callback<NbdReply> done);
@@ -68,6 +71,7 @@ class NbdClient final : private StreamHandler {
   uint64_t export_size_ = 0;
   std::string open_message_;  // The payload of the last reply to NBD_OPT_GO.
   bool use_structured_replies_ = false;
+  bool has_allocation_context_ = false;
   std::map<uint64_t, Request> requests_;
   uint64_t next_cookie_ = handshake_cookie + 1;
 };

@@ -120,6 +120,11 @@ Task<> isolate_node(FaultContext& context) {
   return cut_in_random_direction(context, nodes, get_other_nodes(context, nodes), duration);
 }
 
+Task<> stall_target_links(FaultContext& context) {
+  const NodeSet nodes{&context.draw_node()};
+  return cut_with_disruption(context, nodes, choose_nodes(context, Role::target));
+}
+
 Task<> isolate_all_hosts(FaultContext& context) {
   const NodeSet& hosts = context.cluster.get_nodes(Role::host);
   return cut_links(context, hosts, get_other_nodes(context, hosts), false,
@@ -129,7 +134,7 @@ Task<> isolate_all_hosts(FaultContext& context) {
 // On a stream, packet loss shows as delay with a large variance.
 Task<> slow_down_links(FaultContext& context) {
   Random& random = context.random;
-  ClusterNode& node = random.draw_element(context.cluster.get_all_nodes());
+  ClusterNode& node = context.draw_node();
   const NodeSet peers =
       choose_nodes(context, random.draw_one_of({Role::monitor, Role::target, Role::target}));
   const LinkConditions conditions{
@@ -156,7 +161,7 @@ Task<> slow_down_links(FaultContext& context) {
 }
 
 Task<> reset_connections(FaultContext& context) {
-  ClusterNode& node = context.random.draw_element(context.cluster.get_all_nodes());
+  ClusterNode& node = context.draw_node();
   for (size_t count = context.random.draw_between(1, 3); count > 0; --count) {
     const double probability = context.random.draw_one_of({0.2, 1.0});
     context.record_fault("reset",

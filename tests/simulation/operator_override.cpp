@@ -47,8 +47,7 @@ Task<bool> try_force_target(FaultContext& context, TargetId target, TargetId sta
 
 }  // namespace
 
-Task<bool> open_torn_old_copy(FaultContext& context, TargetId target) {
-  SimulatedCluster& cluster = context.cluster;
+Task<bool> open_torn_old_copy(FaultContext& context, SimulatedCluster& cluster, TargetId target) {
   const Result<ClusterStatus> status = co_await cluster.fetch_status();
   if (!status || status->targets.at(to_integer(target)).store.problem.find("its disk is stale") ==
                      std::string::npos) {
@@ -114,7 +113,7 @@ Task<Status> recover_with_overrides(FaultContext& context, Duration timeout) {
     co_return status;
   }
   const auto stale = static_cast<TargetId>(stale_node->index);
-  if (co_await open_torn_old_copy(context, stale)) {
+  if (co_await open_torn_old_copy(context, context.cluster, stale)) {
     status = co_await context.cluster.wait_until_healthy(timeout);
   }
   const std::array targets{get_peer(stale), stale};

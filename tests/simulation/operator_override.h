@@ -10,7 +10,7 @@ namespace fencevol {
 
 // The first step of `fencevol force`, if `target` waits with an old copy that was made during a
 // write. Returns whether it was needed.
-Task<bool> open_torn_old_copy(FaultContext& context, TargetId target);
+Task<bool> open_torn_old_copy(FaultContext& context, SimulatedCluster& cluster, TargetId target);
 
 // Returns whether every shard that does not serve has a waiting reason, and `stale` as its only
 // in-sync target.

@@ -12,6 +12,10 @@ constexpr Duration recovery_timeout = 20s;
 
 using NodeList = std::vector<ClusterNode*>;
 
+TargetId get_target_id(const ClusterNode& target) {
+  return static_cast<TargetId>(target.index % targets_per_pair);
+}
+
 void release_nodes(FaultContext& context, const NodeList& nodes) {
   for (ClusterNode* node : nodes) {
     context.release_node(*node);
@@ -20,8 +24,7 @@ void release_nodes(FaultContext& context, const NodeList& nodes) {
 
 // Returns every node of `role` in random order, or none unless all are free and the cluster is
 // healthy. Each of them then has a current disk.
-Task<NodeList> claim_current_nodes(FaultContext& context, Role role) {
-  SimulatedCluster& cluster = context.cluster;
+Task<NodeList> claim_current_nodes(FaultContext& context, SimulatedCluster& cluster, Role role) {
   NodeList nodes;
   while (ClusterNode* node = context.claim_node(role)) {
     nodes.push_back(node);
@@ -42,21 +45,22 @@ void record_disk_loss(FaultContext& context, ClusterNode& node) {
 }
 
 // Reads every disk from several hosts, before new writes hide what the override has left.
-Task<> finish_override(FaultContext& context) {
+Task<> finish_override(FaultContext& context, SimulatedCluster& cluster) {
   co_await context.sleep_until_burst(context.random.draw_duration(1ms, report_lifetime));
   context.workload.start_readers(2, 4s);
   co_await context.sleep_until_burst(report_lifetime);
-  if (co_await context.cluster.wait_until_healthy(recovery_timeout)) {
-    context.cluster.get_observer().forbid_rollback();
+  if (co_await cluster.wait_until_healthy(recovery_timeout)) {
+    cluster.get_observer().forbid_rollback();
   }
 }
 
 // One target stops, its peer continues alone, and then the peer's current disk is lost.
 class TargetOverride {
  public:
-  TargetOverride(FaultContext& context, ClusterNode& outdated, ClusterNode& current)
+  TargetOverride(FaultContext& context, SimulatedCluster& cluster, ClusterNode& outdated,
+                 ClusterNode& current)
       : context_(context),
-        cluster_(context.cluster),
+        cluster_(cluster),
         random_(context.random),
         outdated_(outdated),
         current_(current) {}
@@ -64,6 +68,9 @@ class TargetOverride {
   Task<> run_episode() {
     copy_time_ = cluster_.get_time();
     stop_target(outdated_);
+    if (context_.run_during_outage) {
+      co_await context_.run_during_outage();
+    }
     if (random_.draw_chance(0.9)) {
       co_await run_workload();
     }
@@ -97,7 +104,7 @@ class TargetOverride {
 
   // Changes data and owners of extents, and lets further hosts cache the changes.
   Task<> run_workload() {
-    if (random_.draw_chance(0.7)) {
+    if (random_.draw_chance(0.7) && context_.workload.get_permanent_disk_count() != 0) {
       context_.workload.start_extent_reuse();
     }
     co_await context_.sleep_until_burst(random_.draw_duration(10ms, 1500ms));
@@ -120,7 +127,8 @@ class TargetOverride {
     Link& link = cluster_.get_network().get_link(current_.machine, outdated_.machine);
     link.conditions.bytes_per_second = random_.draw_one_of<uint64_t>({0, 2 * mebibyte});
     cluster_.start_node(outdated_);
-    const uint64_t write_count = random_.draw_between(4, random_.draw_one_of({16, 40}));
+    const uint64_t write_count = random_.draw_between(
+        4, random_.draw_one_of<uint64_t>({16, context_.max_resync_write_count}));
     const uint64_t final_write_count = disk.get_statistics().write_count + write_count;
     const Duration deadline = cluster_.get_time() + 1s;
     while (disk.get_statistics().write_count < final_write_count &&
@@ -168,12 +176,12 @@ class TargetOverride {
     while (true) {
       const Result<ClusterStatus> status = co_await cluster_.fetch_status();
       if (status && status->has_quorum) {
-        if (!needs_override(*status, initial_view, static_cast<TargetId>(target.index))) {
+        if (!needs_override(*status, initial_view, get_target_id(target))) {
           co_return;
         }
         cluster_.get_observer().allow_rollback(copy_time_);
-        if (status->targets.at(target.index).store.is_unusable()) {
-          co_await open_torn_old_copy(context_, static_cast<TargetId>(target.index));
+        if (status->targets.at(to_integer(get_target_id(target))).store.is_unusable()) {
+          co_await open_torn_old_copy(context_, cluster_, get_target_id(target));
         }
         const auto shards = co_await force_primary(cluster_.get_controller_loop(),
                                                    cluster_.get_config(), target.get_name());
@@ -193,7 +201,7 @@ class TargetOverride {
       const ShardEntry& initial_entry = initial_view.shards[shard];
       // During a partition, the status can show the stopped primary as serving for a long time.
       const bool has_stopped_primary =
-          to_integer(entry.primary) == current_.index && entry.epoch == initial_entry.epoch;
+          entry.primary == get_target_id(current_) && entry.epoch == initial_entry.epoch;
       if (entry.override_epoch == initial_entry.override_epoch &&
           (has_stopped_primary || !entry.is_in_sync(target) || !status.shards[shard].is_serving)) {
         return true;
@@ -210,8 +218,16 @@ class TargetOverride {
   Duration copy_time_{};  // See RollbackRecord.
 };
 
-Task<> run_target_override(FaultContext& context) {
-  const NodeList targets = co_await claim_current_nodes(context, Role::target);
+Task<> run_target_override(FaultContext& context, SimulatedCluster& cluster) {
+  NodeList targets = co_await claim_current_nodes(context, cluster, Role::target);
+  std::erase_if(targets, [&](ClusterNode* target) {
+    const bool is_in_other_pair =
+        target->index / targets_per_pair != to_integer(cluster.get_config().pair);
+    if (is_in_other_pair) {
+      context.release_node(*target);
+    }
+    return is_in_other_pair;
+  });
   if (targets.empty()) {
     co_return;
   }
@@ -225,17 +241,17 @@ Task<> run_target_override(FaultContext& context) {
   }
   co_await context.sleep_until_burst(20ms);
   // No primary commits alone before the observer has seen the view that excludes its peer.
-  const View& view = context.cluster.get_observer().get_view();
+  const View& view = cluster.get_observer().get_view();
   const bool is_redundant =
       view.is_fully_in_sync(TargetId{0}) && view.is_fully_in_sync(TargetId{1});
   if (is_redundant) {
-    TargetOverride episode(context, *targets[0], *targets[1]);
+    TargetOverride episode(context, cluster, *targets[0], *targets[1]);
     co_await episode.run_episode();
   }
   release_nodes(context, targets);
   context.workload.set_read_only_host({});
   if (is_redundant) {
-    co_await finish_override(context);
+    co_await finish_override(context, cluster);
   }
 }
 
@@ -258,7 +274,7 @@ Task<> force_waiting_monitor(FaultContext& context, const ClusterNode& monitor) 
 // All monitors lose power. A majority returns and is forced, and the others return afterwards.
 Task<> run_monitor_override(FaultContext& context, bool loses_disks) {
   SimulatedCluster& cluster = context.cluster;
-  NodeList nodes = co_await claim_current_nodes(context, Role::monitor);
+  NodeList nodes = co_await claim_current_nodes(context, cluster, Role::monitor);
   if (nodes.empty()) {
     co_return;
   }
@@ -293,15 +309,19 @@ Task<> run_monitor_override(FaultContext& context, bool loses_disks) {
   co_await context.sleep_until_burst(context.draw_fault_duration());
   record_disk_loss(context, *majority.front());
   release_nodes(context, nodes);
-  co_await finish_override(context);
+  co_await finish_override(context, cluster);
 }
 
 }  // namespace
 
 Task<> force_target_after_data_loss(FaultContext& context) {
   if (context.may_discard_data) {
-    co_await run_exclusively(context, run_target_override(context));
+    co_await force_target_of_pair(context, context.cluster);
   }
+}
+
+Task<> force_target_of_pair(FaultContext& context, SimulatedCluster& pair) {
+  return run_exclusively(context, run_target_override(context, pair));
 }
 
 Task<> force_rebooted_monitors(FaultContext& context) {

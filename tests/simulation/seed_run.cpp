@@ -6,6 +6,7 @@
 #include "simulation/attachment_workload.h"
 #include "simulation/final_checks.h"
 #include "simulation/operator_override.h"
+#include "simulation/random_operator/operator_run.h"
 #include "simulation/snapshot_workload.h"
 
 namespace fencevol {
@@ -157,23 +158,8 @@ class SeedRun {
   }
 
  private:
-  // Does nothing after a violation.
   void run_phase(const char* name, Task<Status> phase, Duration timeout = phase_timeout) {
-    if (cluster_.get_violation()) {
-      return;
-    }
-    log_info("phase: {}", name);
-    std::optional<Status> status;
-    phase_scope_.spawn(std::move(phase), [&](Status result) { status = std::move(result); });
-    if (!cluster_.get_simulator().run_until([&] { return status || cluster_.get_violation(); },
-                                            timeout)) {
-      cluster_.report_violation({"liveness", fmt::format("phase '{}' did not finish", name)});
-    } else if (status && !*status) {
-      cluster_.report_violation(
-          {status->error().code == ErrorCode::corruption ? "consistency" : "liveness",
-           fmt::format("phase '{}': {}", name, status->error().message)});
-    }
-    phase_scope_.cancel_all();
+    run_cluster_phase(cluster_, name, std::move(phase), timeout);
   }
 
   Task<Status> run_faults(FaultProfile profile, Duration duration) {
@@ -237,13 +223,9 @@ class SeedRun {
   AttachmentWorkload vm_{cluster_, workload_};
   SnapshotWorkload snapshots_{cluster_, workload_};
   FaultContext faults_{cluster_, workload_};
-  TaskScope phase_scope_;
 };
 
-}  // namespace
-
-RunResult run_seed(uint64_t seed, const RunOptions& options) {
-  const std::map<std::string, uint64_t> initial_counters = get_counters();
+RunResult run_workload_seed(uint64_t seed, const RunOptions& options) {
   RunPlan plan = draw_plan(seed, options);
   RunResult result = SeedRun(seed, plan).run_phases(plan.profile, options.fault_duration);
   // The snapshots exclude a forced loss, so a seed that fills a store also runs without them.
@@ -257,6 +239,34 @@ RunResult run_seed(uint64_t seed, const RunOptions& options) {
     }
   }
   result.configuration = describe_plan(plan);
+  return result;
+}
+
+}  // namespace
+
+void run_cluster_phase(SimulatedCluster& cluster, const char* name, Task<Status> phase,
+                       Duration timeout) {
+  if (cluster.get_violation()) {
+    return;
+  }
+  log_info("phase: {}", name);
+  std::optional<Status> status;
+  TaskScope scope;
+  scope.spawn(std::move(phase), [&](Status result) { status = std::move(result); });
+  if (!cluster.get_simulator().run_until([&] { return status || cluster.get_violation(); },
+                                         timeout)) {
+    cluster.report_violation({"liveness", fmt::format("phase '{}' did not finish", name)});
+  } else if (status && !*status) {
+    cluster.report_violation(
+        {status->error().code == ErrorCode::corruption ? "consistency" : "liveness",
+         fmt::format("phase '{}': {}", name, status->error().message)});
+  }
+}
+
+RunResult run_seed(uint64_t seed, const RunOptions& options) {
+  const std::map<std::string, uint64_t> initial_counters = get_counters();
+  RunResult result =
+      options.has_operator ? run_operator_seed(seed, options) : run_workload_seed(seed, options);
   for (const auto& [name, value] : get_counters()) {
     result.counters[name] = value - initial_counters.at(name);
   }

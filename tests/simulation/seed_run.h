@@ -12,6 +12,8 @@ struct RunOptions {
   std::optional<FaultProfile> profile;  // By default the seed chooses it.
   Duration fault_duration = 30s;
   bool has_applications = false;  // If it is false, the seed chooses.
+  bool has_operator = false;      // Runs the random operator instead of the workload.
+  bool has_known_bugs = false;    // Adds the operator's clients that show K965 and K985.
 };
 
 struct RunResult {
@@ -24,6 +26,10 @@ struct RunResult {
 };
 
 RunResult run_seed(uint64_t seed, const RunOptions& options = {});
+
+// Reports a violation if `phase` fails or times out. Does nothing after a violation.
+void run_cluster_phase(SimulatedCluster& cluster, const char* name, Task<Status> phase,
+                       Duration timeout);
 
 // The violation, the history around it, the configuration and the faults.
 std::string format_report(uint64_t seed, const RunResult& result);

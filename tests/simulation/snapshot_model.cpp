@@ -47,4 +47,20 @@ Status SnapshotModel::record_read(size_t region, ByteView data) {
   return {};
 }
 
+bool SnapshotModel::may_be_zero(uint64_t offset, uint64_t length) const {
+  for (size_t cell = 0; cell < cell_count; ++cell) {
+    if (get_cell_offset(cell) >= offset && get_cell_offset(cell) < offset + length &&
+        !cells_[cell].contains(0)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void SnapshotModel::add_values(const SnapshotModel& other) {
+  for (size_t cell = 0; cell < cell_count; ++cell) {
+    cells_[cell].insert(other.cells_[cell].begin(), other.cells_[cell].end());
+  }
+}
+
 }  // namespace fencevol

@@ -33,6 +33,9 @@ class SnapshotModel {
   // Fails if a cell of the region that `data` was read from is impossible. Otherwise it becomes
   // certain.
   Status record_read(size_t region, ByteView data);
+  bool may_be_zero(uint64_t offset, uint64_t length) const;
+  // Each cell may now also have the values that it may have in `other`.
+  void add_values(const SnapshotModel& other);
 
  private:
   std::array<std::set<uint32_t>, cell_count> cells_;

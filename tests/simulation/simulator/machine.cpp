@@ -40,7 +40,8 @@ void SimulatedMachine::restore_power() {
 
 bool SimulatedMachine::is_process_alive(const ProcessIdentity& identity) const {
   return std::ranges::any_of(processes_, [&](const auto& process) {
-    return process->is_alive() && process->get_identity() == identity;
+    return process->is_alive() && !process->has_parent_exited() &&
+           process->get_identity() == identity;
   });
 }
 

@@ -59,6 +59,10 @@ class SimulatedProcess final : public Runtime {
   // SIGSTOP and SIGCONT.
   void pause_process();
   void resume_process();
+  // As a daemon does: a child takes over the objects and sockets, and the parent exits. Peers still
+  // see the parent's identity.
+  void replace_by_child() { has_parent_exited_ = true; }
+  bool has_parent_exited() const { return has_parent_exited_; }
 
   bool is_alive() const { return is_alive_; }
   const std::optional<Error>& get_exit_error() const { return exit_error_; }
@@ -77,6 +81,7 @@ class SimulatedProcess final : public Runtime {
   std::string name_;
   ProcessIdentity identity_;
   bool is_alive_ = true;
+  bool has_parent_exited_ = false;
   std::optional<Error> exit_error_;
   std::vector<std::unique_ptr<SimulatedLoop>> loops_;
   NodeConfig default_node_;

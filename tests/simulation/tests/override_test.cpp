@@ -190,7 +190,7 @@ TEST_F(OldCopyAndRebootedPeer, TornCopyNeedsNoOperator) {
   if (needs_operator) {
     Workload workload(cluster, false);
     FaultContext faults(cluster, workload);
-    simulator.run_task(open_torn_old_copy(faults, TargetId{1}));
+    simulator.run_task(open_torn_old_copy(faults, cluster, TargetId{1}));
     EXPECT_EQ(faults.fault_counts,
               (std::map<std::string, uint64_t>{{"fault.operator_salvage", 1}}));
     const Status status = simulator.run_task(cluster.wait_until_healthy(10s));

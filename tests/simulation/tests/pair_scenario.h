@@ -37,16 +37,8 @@ class PairScenario : public testing::Test {
   }
 
   void TearDown() override {
-    for (size_t pair = 0; pair < pair_count; ++pair) {
-      // Faults are recorded in the history of pair 0.
-      for (size_t host = 0; host < host_count; ++host) {
-        HostHistory& history = cluster.get_pair(pair).get_history().hosts[host];
-        history.disruptions = cluster.get_history().hosts[host].disruptions;
-        history.silences = cluster.get_history().hosts[host].silences;
-      }
-      const std::optional<Violation> violation = cluster.get_pair(pair).find_violation();
-      EXPECT_FALSE(violation) << "pair " << pair << ": " << format_report(seed, {violation});
-    }
+    const std::optional<Violation> violation = cluster.find_violation_in_any_pair();
+    EXPECT_FALSE(violation) << format_report(seed, {violation});
   }
 
   void run_step(Task<Status> step) {

@@ -61,16 +61,8 @@ class Spares : public testing::TestWithParam<uint64_t> {
   }
 
   void TearDown() override {
-    for (size_t pair = 0; pair < pair_count; ++pair) {
-      // Faults are recorded in the history of pair 0.
-      std::vector<HostHistory>& hosts = cluster.get_pair(pair).get_history().hosts;
-      for (size_t host = 0; host < hosts.size(); ++host) {
-        hosts[host].disruptions = cluster.get_history().hosts[host].disruptions;
-        hosts[host].silences = cluster.get_history().hosts[host].silences;
-      }
-      const std::optional<Violation> violation = cluster.get_pair(pair).find_violation();
-      EXPECT_FALSE(violation) << "pair " << pair << ": " << format_report(GetParam(), {violation});
-    }
+    const std::optional<Violation> violation = cluster.find_violation_in_any_pair();
+    EXPECT_FALSE(violation) << format_report(GetParam(), {violation});
   }
 
   void run_step(Task<Status> step) {
