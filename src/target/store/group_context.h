@@ -18,7 +18,6 @@ struct GroupStatistics {
   std::atomic<uint64_t> log_bytes = 0;
   std::atomic<uint64_t> compaction_bytes = 0;
   std::atomic<uint64_t> compaction_read_bytes = 0;
-  std::atomic<uint64_t> compaction_write_count = 0;
   std::atomic<uint64_t> checkpoint_bytes = 0;
   std::atomic<uint64_t> checkpoint_count = 0;
   std::atomic<uint64_t> log_write_count = 0;

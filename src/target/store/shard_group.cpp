@@ -189,7 +189,6 @@ void ShardGroup::add_statistics(StoreStatistics& total) const {
   total.appended_bytes += own.appended_bytes;
   total.log_bytes += own.log_bytes;
   total.compaction_bytes += own.compaction_bytes;
-  total.compaction_write_count += own.compaction_write_count;
   total.compaction_read_bytes += own.compaction_read_bytes;
   total.checkpoint_bytes += own.checkpoint_bytes;
   total.checkpoint_count += own.checkpoint_count;

@@ -54,7 +54,6 @@ struct StoreStatistics {
   uint64_t prewrite_read_bytes = 0;
   uint64_t checkpoint_count = 0;
   uint64_t log_write_count = 0;
-  uint64_t compaction_write_count = 0;
   Duration total_log_write_time{};
   Duration max_log_write_time{};
   uint64_t corrupt_block_count = 0;     // Checksum mismatches that reads and compaction found.

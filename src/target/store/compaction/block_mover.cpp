@@ -1,5 +1,4 @@
 #include "target/store/compaction/block_mover.h"
-#include "base/exp.h"
 
 #include "base/counters.h"
 
@@ -48,9 +47,8 @@ Task<size_t> BlockMover::copy_blocks(std::span<const LiveBlock> blocks) {
   blocks = gathered_blocks;
   const auto [segment, plan] = destinations_.get_next_blocks(blocks.size(), request_count);
   const TimePoint start_time = context_.loop.get_time();
-  if (!EXP("FV_NOWRITE", 0)) co_await context_.file->write_ranges(plan, write_buffer_.get_bytes(), WriteMode::unsynced);
+  co_await context_.file->write_ranges(plan, write_buffer_.get_bytes(), WriteMode::unsynced);
   co_await pacer_.pause_after_io(start_time);
-  context_.statistics.compaction_write_count += plan.get_ranges().size();
   context_.statistics.compaction_bytes += blocks.size() * block_size;
 
   // I17: a checkpoint between two slices must not free the segment that is closed here.
@@ -118,9 +116,9 @@ Task<size_t> BlockMover::read_blocks(std::span<const LiveBlock> blocks,
   const uint32_t max_count = pacer_.get_read_block_count();
   while (buffer_indexes.size() < indexes.size() &&
          plan.get_ranges().size() < pacer_.get_request_count() &&
-         plan.get_block_count() + EXP("FV_GAP", max_read_gap) < max_count) {
+         plan.get_block_count() + max_read_gap < max_count) {
     const LiveBlock& block = blocks[indexes[buffer_indexes.size()]];
-    buffer_indexes.push_back(plan.add_block(block.reference.stored.location, uint32_t(EXP("FV_GAP", max_read_gap))));
+    buffer_indexes.push_back(plan.add_block(block.reference.stored.location, max_read_gap));
   }
   context_.statistics.compaction_read_bytes += size_t{plan.get_block_count()} * block_size;
   const TimePoint start_time = context_.loop.get_time();

@@ -1,7 +1,5 @@
 #include "target/store/compaction/compaction_pacer.h"
-#include "base/exp.h"
 
-#include <cmath>
 #include "runtime/loop/pacing.h"
 
 namespace fencevol {
@@ -26,23 +24,22 @@ CompactionPacer::CompactionPacer(const GroupContext& context)
     : context_(context), yield_timer_(context.loop.create_timer([this] { finish_yield(); })) {}
 
 uint32_t CompactionPacer::get_read_block_count() const {
-  return get_slack() > 0 ? uint32_t(EXP("FV_RBLK", paced_read_block_count)) : max_io_block_count;
+  return get_slack() > 0 ? paced_read_block_count : max_io_block_count;
 }
 
 uint32_t CompactionPacer::get_write_block_count() const {
-  return get_slack() > 0 ? uint32_t(EXP("FV_WBLK", paced_write_block_count)) : max_io_block_count;
+  return get_slack() > 0 ? paced_write_block_count : max_io_block_count;
 }
 
 uint32_t CompactionPacer::get_request_count() const {
-  if (EXP("FV_LERP", 0) > 0) return std::lerp(max_request_count, EXP("FV_LERP", 0), std::sqrt(get_slack())) + 0.5;
-  return get_slack() > 0 ? uint32_t(EXP("FV_REQ", paced_request_count)) : max_request_count;
+  return get_slack() > 0 ? paced_request_count : max_request_count;
 }
 
 // Compaction uses the disk a quarter of the time at first, and all the time once no slack is left.
 // It thus settles at the lowest rate that keeps up, and yields more when the disk is slow.
 Task<> CompactionPacer::pause_after_io(TimePoint start_time) const {
   const Duration io_time = std::min(context_.loop.get_time() - start_time, max_counted_io_time);
-  return sleep_after_io(context_.loop, io_time, EXP("FV_PAUSE", 3) * get_slack());
+  return sleep_after_io(context_.loop, io_time, 3 * get_slack());
 }
 
 void CompactionPacer::start_yield(std::coroutine_handle<> task) {

@@ -2,7 +2,6 @@
 
 #include "base/backoff.h"
 #include "base/counters.h"
-#include "base/exp.h"
 
 namespace fencevol {
 namespace {
@@ -16,31 +15,6 @@ constexpr Backoff evacuation_backoff{min_retry_delay, 128 * min_retry_delay};
 
 uint32_t get_pass_segment_count(const StoreLayout& layout) {
   return std::min(2 + layout.segment_count / 512, 16U);
-}
-
-// Returns the runs of the ascending `locations` that have at least the highest length for which the
-// result has `min_block_count` blocks, or all runs if there is no such length.
-std::vector<Location> select_longest_runs(std::vector<Location> locations,
-                                          uint32_t min_block_count) {
-  TransferPlan plan;
-  for (const Location location : locations) {
-    plan.add_block(location);
-  }
-  std::vector<TransferPlan::Range> runs = plan.get_ranges();
-  std::ranges::sort(runs, std::greater{}, &TransferPlan::Range::block_count);
-  locations.clear();
-  uint32_t min_length = 0;
-  for (const auto& [start, length] : runs) {
-    if (length < min_length && locations.size() >= min_block_count) {
-      break;
-    }
-    min_length = length;
-    for (uint32_t offset = 0; offset < length; ++offset) {
-      locations.push_back(start + offset);
-    }
-  }
-  std::ranges::sort(locations);
-  return locations;
 }
 
 }  // namespace
@@ -279,7 +253,7 @@ Task<> Compactor::wait_for_dead_runs() {
 Task<> Compactor::replenish_dead_runs() {
   const uint32_t min_block_count = std::max(2U, get_pass_segment_count(context_.layout) / 4) *
                                    context_.layout.segment_block_count;
-  if (EXP("FV_NOFILL", 0) || !context_.pool.is_space_short() || destinations_.count_queued_blocks() >= min_block_count) {
+  if (!context_.pool.is_space_short() || destinations_.count_queued_blocks() >= min_block_count) {
     co_return;
   }
   const std::vector<RankedSegment> candidates =
@@ -297,9 +271,7 @@ Task<> Compactor::replenish_dead_runs() {
     const SegmentIndex segment = candidate.segment.index;
     if (context_.segments.is_current(candidate.segment) &&
         context_.segments.get_pin_count(segment) == 0) {
-      destinations_.add_dead_runs(
-          segment, select_longest_runs(co_await finder_.find_dead_blocks(segment),
-                                       context_.layout.segment_block_count / EXP("FV_DIV", 6)));
+      destinations_.add_dead_runs(segment, co_await finder_.find_dead_blocks(segment));
     }
   }
   if (destinations_.count_queued_blocks() > destinations_.count_writable_blocks()) {
