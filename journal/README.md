@@ -40,6 +40,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [store-checkpoints](store-checkpoints.md): Checkpoints and the index
 - [store-compaction](store-compaction.md): Compaction: finding a victim's blocks, the policy, the pacing
 - [store-generations](store-generations.md): A reused log, dead runs, summaries, and why the disk still throttles
+- [compaction-requests](compaction-requests.md): Long dead runs against free segments, and the size of the young generation
 - [shared-log](shared-log.md): One log write for all threads of a target
 - [target-cache](target-cache.md): A block cache on the targets
 - [store-faults](store-faults.md): Foreign devices, lost stores and bad blocks

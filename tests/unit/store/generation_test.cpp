@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/counters.h"
+#include "target/store/compaction/destination_queue.h"
 #include "target/store/store_layout.h"
 #include "unit/store/store_harness.h"
 
@@ -16,7 +17,9 @@ constexpr uint32_t record_block_count = 8;
 
 class GenerationTest : public testing::Test, public StoreHarness {
  protected:
-  GenerationTest() : StoreHarness(1, store_size, {0}) { set_cache_size(8 * mebibyte); }
+  explicit GenerationTest(uint64_t size = store_size) : StoreHarness(1, size, {0}) {
+    set_cache_size(size / 8);
+  }
 
   void SetUp() override {
     ASSERT_TRUE(format());
@@ -117,6 +120,54 @@ TEST_F(GenerationTest, FullStoreCopiesAboutWhatItReceivesAndScansNoIndex) {
   EXPECT_LT(get_store().get_statistics().compaction_bytes - earlier_bytes, store_size * 5 / 4);
   EXPECT_EQ(count_index_scans(), scan_count);
   expect_contents_across_power_loss();
+}
+
+// Its segments are large enough for summaries and checkpoints to take few requests.
+class LargeGenerationTest : public GenerationTest {
+ protected:
+  static constexpr uint64_t block_count = 8 * store_block_count;
+
+  LargeGenerationTest() : GenerationTest(block_count * block_size) {}
+
+  // Two thirds of the writes go to hot blocks, as in the main job.
+  void overwrite_with_skew(uint64_t written_count) {
+    for (uint64_t count = 0; count < written_count; count += 30) {
+      std::set<BlockIndex> blocks;
+      while (blocks.size() < 30) {
+        blocks.insert(
+            simulator.get_random().draw_index(blocks.size() < 20 ? 64 : versions_.size()));
+      }
+      write_blocks(blocks);
+    }
+  }
+
+  uint64_t count_background_writes() {
+    return get_disk().get_statistics().write_count - get_store().get_statistics().log_write_count;
+  }
+};
+
+TEST_F(LargeGenerationTest, HalfFullStoreFillsOnlyLongDeadRuns) {
+  write_sequentially(block_count / 2);
+  overwrite_with_skew(2 * block_count);
+  const uint64_t earlier_count = count_background_writes();
+  const uint64_t earlier_bytes = get_store().get_statistics().compaction_bytes;
+  overwrite_with_skew(block_count);
+  const uint64_t copied_count =
+      (get_store().get_statistics().compaction_bytes - earlier_bytes) / block_size;
+  EXPECT_GT(copied_count, block_count / 4);
+  // With all dead runs it is 42%.
+  EXPECT_LT(count_background_writes() - earlier_count, copied_count * 39 / 100);
+  expect_contents_across_power_loss();
+}
+
+TEST(DeadRunSelection, TakesAllRunsOfTheLengthThatReachesTheCount) {
+  using Locations = std::vector<Location>;
+  const Locations locations{1, 3, 4, 6, 7, 8, 10, 11, 13};
+  EXPECT_EQ(select_longest_runs(locations, 3), (Locations{6, 7, 8}));
+  EXPECT_EQ(select_longest_runs(locations, 4), (Locations{3, 4, 6, 7, 8, 10, 11}));
+  EXPECT_EQ(select_longest_runs(locations, 8), locations);
+  EXPECT_EQ(select_longest_runs(locations, 100), locations);
+  EXPECT_EQ(select_longest_runs({}, 3), Locations{});
 }
 
 // I17: the copies are not synced, and they overwrite blocks that an earlier checkpoint needs.

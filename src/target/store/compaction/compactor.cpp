@@ -250,6 +250,7 @@ Task<> Compactor::wait_for_dead_runs() {
 }
 
 // The blocks that remain when the queue is replenished last until the next checkpoint is durable.
+// Each run takes a request, so short ones are left to grow (journal/compaction-requests.md).
 Task<> Compactor::replenish_dead_runs() {
   const uint32_t min_block_count = std::max(2U, get_pass_segment_count(context_.layout) / 4) *
                                    context_.layout.segment_block_count;
@@ -271,7 +272,9 @@ Task<> Compactor::replenish_dead_runs() {
     const SegmentIndex segment = candidate.segment.index;
     if (context_.segments.is_current(candidate.segment) &&
         context_.segments.get_pin_count(segment) == 0) {
-      destinations_.add_dead_runs(segment, co_await finder_.find_dead_blocks(segment));
+      const std::vector<Location> dead_locations = co_await finder_.find_dead_blocks(segment);
+      destinations_.add_dead_runs(
+          segment, select_longest_runs(dead_locations, context_.layout.segment_block_count / 4));
     }
   }
   if (destinations_.count_queued_blocks() > destinations_.count_writable_blocks()) {

@@ -7,6 +7,35 @@
 
 namespace fencevol {
 
+std::vector<Location> select_longest_runs(std::span<const Location> locations,
+                                          uint32_t min_block_count) {
+  TransferPlan plan;
+  for (const Location location : locations) {
+    plan.add_block(location);
+  }
+  std::map<uint32_t, uint32_t, std::greater<>> block_counts_by_length;
+  for (const TransferPlan::Range& run : plan.get_ranges()) {
+    block_counts_by_length[run.block_count] += run.block_count;
+  }
+  uint32_t min_length = 0;
+  uint32_t selected_count = 0;
+  for (const auto& [length, block_count] : block_counts_by_length) {
+    if (selected_count < min_block_count) {
+      min_length = length;
+      selected_count += block_count;
+    }
+  }
+  std::vector<Location> selected;
+  selected.reserve(selected_count);
+  for (const TransferPlan::Range& run : plan.get_ranges()) {
+    if (run.block_count >= min_length) {
+      std::ranges::copy(locations.first(run.block_count), std::back_inserter(selected));
+    }
+    locations = locations.subspan(run.block_count);
+  }
+  return selected;
+}
+
 Location DestinationQueue::get_resume_location() const {
   if (destinations_.empty() || destinations_.front().required_generation != 0) {
     return no_location;

@@ -11,6 +11,11 @@
 
 namespace fencevol {
 
+// Returns the longest runs of the ascending `locations`, in ascending order: those of at least the
+// highest length that yields `min_block_count` blocks, or all if no length does.
+std::vector<Location> select_longest_runs(std::span<const Location> locations,
+                                          uint32_t min_block_count);
+
 class DestinationQueue {
  public:
   struct Allocation {
