@@ -35,12 +35,17 @@ void GroupShard::on_entry_durable(LogEntryBody body, std::vector<StoredBlock> bl
   } else if (std::holds_alternative<ShardState>(body) ||
              std::holds_alternative<StagedPublication>(body)) {
     --pending_state_count_;
+    pending_publication_count_ -= std::holds_alternative<StagedPublication>(body) ? 1 : 0;
     if (const auto* state = std::get_if<ShardState>(&body); !state || !state->resync_cursor) {
       joiner_quota_.reset();
     }
   } else if (std::holds_alternative<ClearEntry>(body) ||
              std::holds_alternative<DropHistoryEntry>(body)) {
     --pending_state_count_;
+  } else if (const auto* install = std::get_if<InstallEntry>(&body)) {
+    pending_install_extents_.erase(pending_install_extents_.find(install->blocks.extent));
+  } else if (const auto* reserve = std::get_if<ReserveEntry>(&body)) {
+    pending_install_extents_.erase(pending_install_extents_.find(reserve->blocks.extent));
   }
   contents_.apply_entry(std::move(body), std::move(blocks));
   if (pending_state_count_ == 0 && contents_.get_last_lsn() > durable_lsn_) {
@@ -401,19 +406,31 @@ void GroupShard::install_blocks(const BlockSet& blocks, const BlockData& content
   FENCEVOL_CHECK(blocks.mask.contains(contents.mapped | lost) &&
                      contents.data.size() == size_t{contents.mapped.count_blocks()} * block_size,
                  "shard={} extent={} size={}", get_shard(), blocks.extent, contents.data.size());
+  if ((contents.mapped | lost).is_empty() && !may_have_blocks(blocks)) {
+    increment_counter<"store.empty_discard_skipped">();
+    return;
+  }
+  pending_install_extents_.insert(blocks.extent);
   log_.append_entry(get_shard(), InstallEntry{blocks, contents.mapped, lost, source_lsn},
                     contents.data);
 }
 
 void GroupShard::install_reserved_blocks(const BlockSet& blocks, Lsn source_lsn) {
   check_tail_is_empty();
+  pending_install_extents_.insert(blocks.extent);
   log_.append_entry(get_shard(), ReserveEntry{blocks, source_lsn}, {});
+}
+
+bool GroupShard::may_have_blocks(const BlockSet& blocks) const {
+  return pending_publication_count_ > 0 || pending_install_extents_.contains(blocks.extent) ||
+         get_mapped_blocks(blocks.extent).intersects(blocks.mask);
 }
 
 void GroupShard::publish_staged_blocks(const StagedPublication& publication) {
   if (publication.discards_all_blocks) {
     durable_lsn_ = 0;  // The old log may share no record with the new one.
   }
+  ++pending_publication_count_;
   replace_state(publication.state, publication);
 }
 

@@ -1,6 +1,8 @@
 // The ShardStore of one shard: its durable contents, and the calls that are not durable yet.
 #pragma once
 
+#include <set>
+
 #include "target/store/compaction/compactor.h"
 #include "target/store/log/log_writer.h"
 #include "target/store/shard_store.h"
@@ -99,6 +101,8 @@ class GroupShard final : public ShardStore {
   void replace_state(const ShardState& state, LogEntryBody entry);
   void rebuild_appended_state(Lsn last_lsn);
   void check_tail_is_empty() const;
+  // Whether one of `blocks` can be mapped once the calls so far are durable. The tail is empty.
+  bool may_have_blocks(const BlockSet& blocks) const;
   void apply_appended_record(const RecordHeader& header);
   void update_reservation();
 
@@ -120,6 +124,8 @@ class GroupShard final : public ShardStore {
   // The calls of install_state() and clear() that are not durable, and the state after the last.
   uint32_t pending_state_count_ = 0;
   ShardState pending_state_;
+  uint32_t pending_publication_count_ = 0;
+  std::multiset<ExtentIndex> pending_install_extents_;  // One for each entry that is not durable.
   TaskScope tasks_;
 };
 
