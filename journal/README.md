@@ -117,6 +117,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [heartbeat-batches](heartbeat-batches.md): One connection for the heartbeats of all pairs, and fewer pings
 - [scale-out](scale-out.md): The rate of 1 to 32 pairs on separate machines, and what limits it
 - [equal-pairs](equal-pairs.md): Scaling on pairs with equal links, and 1,024 hosts on 32 pairs beside plain TCP
+- [time-table-machines](time-table-machines.md): Where the time of the main job goes on separate machines, and its knees there
 
 ## Tools and packaging
 
