@@ -17,6 +17,9 @@ constexpr Duration transit_start_delay = 10ms;
 // The transit includes the wait for an iteration of the primary's thread, of which a commit takes
 // several. Shorter iterations would lower that thread's throughput (journal/fleet-variants.md).
 constexpr Duration max_iteration_delay = 5ms;
+// A session with fewer blocks in flight has too small a part of any queue for a limit to shorten
+// its transit, which is then the latency of the path (journal/jittery-links.md).
+constexpr uint64_t min_transit_queue_block_count = 64;
 // Waiting would save no message, and only delay the next flush (journal/fleet-variants.md).
 constexpr uint32_t large_write_block_count = 16;
 
@@ -268,8 +271,11 @@ void WritePipeline::update_rate(const CommitNotice& notice) {
   }
   if (const std::optional<TimePoint> send_time = sent_.find_send_time(notice.sequence)) {
     const TimePoint now = loop_.get_time();
-    transit_rate_->record_delay(now, now - *send_time - notice.commit_delay,
-                                std::min(notice.commit_delay, max_iteration_delay));
+    const Duration transit_time = now - *send_time - notice.commit_delay;
+    transit_rate_->record_delay(now, transit_time,
+                                sent_.get_block_count() < min_transit_queue_block_count
+                                    ? transit_time
+                                    : std::min(notice.commit_delay, max_iteration_delay));
   }
   scheduler_.set_block_interval(
       std::max(notice.block_interval, transit_rate_->get_block_interval()));

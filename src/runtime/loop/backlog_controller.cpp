@@ -39,12 +39,12 @@ bool has_fallen(Duration delay, Duration earlier_delay) {
 
 }  // namespace
 
-void BacklogController::record_delay(TimePoint now, Duration delay, Duration batching_delay) {
+void BacklogController::record_delay(TimePoint now, Duration delay, Duration exempt_delay) {
   delay = std::max<Duration>(delay, 1us);
   min_delay_ = std::min(min_delay_, delay);
   base_delay_ = std::min(base_delay_, delay);
   if (const std::optional<Duration> round_delay =
-          advance_round(now, std::max(delay - batching_delay, base_delay_))) {
+          advance_round(now, std::max(delay - exempt_delay, base_delay_))) {
     update_base_delay(now, *round_delay);
   }
 }

@@ -21,9 +21,9 @@ class BacklogController {
         queue_delay_(queue_delay),
         max_block_interval_(max_block_interval) {}
 
-  // A request has completed at `now`, and spent `delay` on the path. Up to `batching_delay` of it
-  // is the wait for a batch, which does not count as a queue.
-  void record_delay(TimePoint now, Duration delay, Duration batching_delay = {});
+  // A request has completed at `now`, and spent `delay` on the path. Up to `exempt_delay` of it
+  // is known to be no queue, such as the wait for a batch.
+  void record_delay(TimePoint now, Duration delay, Duration exempt_delay = {});
   // Replaces record_delay() for a caller that sees the queue, and so can tell it from latency.
   // `queue_fill` is the queue's length divided by the length that keeps the device busy.
   void record_queue(TimePoint now, Duration delay, double queue_fill);

@@ -251,6 +251,61 @@ TEST_F(BusyThread, TheLimitEndsAfterAnOverloadAlthoughIterationsStayLong) {
   EXPECT_LT(get_p99(0), 1.5 * get_p99(busy_disk_count));
 }
 
+// The host's machine is starved of processor time, so its round trips vary by far more than the
+// queue that a limit would keep on its link.
+class JitteryLink : public WorkConservation {
+ protected:
+  void SetUp() override {
+    // A smaller socket buffer would limit the throughput at these round trips.
+    NetworkOptions& options = simulator.get_network().get_options();
+    options.min_buffer_size = options.max_buffer_size = 4 * mebibyte;
+    WorkConservation::SetUp();
+    latency_timer = get_loop().create_timer([this] { draw_link_latency(); });
+    draw_link_latency();
+  }
+
+  void TearDown() override {
+    latency_timer.reset();
+    WorkConservation::TearDown();
+  }
+
+  void draw_link_latency() {
+    const Duration jitter = std::chrono::duration_cast<Duration>(
+        mean_link_jitter * std::exponential_distribution<>()(disk_random));
+    get_link_conditions(0).min_latency = get_link_conditions(0).max_latency = 750us + jitter;
+    latency_timer->start(5ms);
+  }
+
+  Duration mean_link_jitter{};
+  std::unique_ptr<Timer> latency_timer;
+};
+
+TEST_F(JitteryLink, DelaysTheBusiestDiskNoMoreThanTheOthers) {
+  for (size_t index = 0; index < 8; ++index) {
+    add_disk(0, index == 0 ? 1000 : 26.5, 4);
+  }
+  simulator.run_for(200ms);
+  for (const Duration jitter : {20ms, 8ms, 15ms, 5ms}) {
+    mean_link_jitter = jitter;
+    measure(0s, 4s);
+    EXPECT_GT(get_rate(disks[0]), 900) << fmt::format("mean jitter {} ns", jitter.count());
+    EXPECT_LT(get_p99(0), 1.5 * get_p99(1)) << fmt::format("mean jitter {} ns", jitter.count());
+  }
+}
+
+// Without a limit the quiet disks' p99 is about 300 ms.
+TEST_F(JitteryLink, AnOverloadDelaysOnlyTheBusiestDisks) {
+  constexpr int64_t link_rate = 14'000;
+  get_link_conditions(0).bytes_per_second = link_rate * block_size;
+  mean_link_jitter = 3ms;
+  for (size_t index = 0; index < 400; ++index) {
+    add_disk(0, index < busy_disk_count ? 1750 : 26.5, 4);
+  }
+  measure(2s, 4s);
+  EXPECT_LT(get_p99(busy_disk_count), 30);
+  EXPECT_GT(get_total_rate(), 0.9 * link_rate);
+}
+
 // The main job at half its rate, on a disk that is shared by all logs.
 class SevereOverload : public WorkConservation {
  protected:
