@@ -118,6 +118,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [scale-out](scale-out.md): The rate of 1 to 32 pairs on separate machines, and what limits it
 - [equal-pairs](equal-pairs.md): Scaling on pairs with equal links, and 1,024 hosts on 32 pairs beside plain TCP
 - [time-table-machines](time-table-machines.md): Where the time of the main job goes on separate machines, and its knees there
+- [jittery-links](jittery-links.md): Why a host limits its rate only with a queue in flight
 
 ## Tools and packaging
 

@@ -1,0 +1,101 @@
+# Where the time goes on separate machines
+
+## Questions that one machine cannot answer
+
+[On one machine](time-table.md) both stores share a drive, and no link has a round trip or a limit.
+
+1. How far is a saved write of the full main job from two round trips and a sync under the same bytes, and which phase has the difference?
+   Earlier series had 2.1 to 5.3 times that limit at the p99, with a smaller working set, and nothing that divided a request.
+2. Where are the knees on those machines, and does an overload or a lost machine exclude or fence a running node?
+
+Smallest cluster: three pairs, which carried the job [before](equal-pairs.md), eight machines of hosts and three monitors. Its parts also try two pairs.
+
+## Method
+
+17 virtual machines (AMD EPYC): six targets with 8 cores and a drive each, eight machines of 6 or 8 cores with eight hosts and a generator each, and three monitors. The job is
+the full one, with its working set of 8 GiB and the default placement. Each store has a third of 16 GiB, so that it is half full. Every read was verified, and no answer was wrong.
+
+Traffic crosses tunnels that run on the machines' own cores. **Steal was far above 0.3 cores in every run**, up to 5.3, and it moved between machines within minutes. I replaced the worst
+machines twice, to little effect. Speeds thus differ between runs and machines by more than any two commits do, and only a comparison within the same seconds proves much.
+
+A throwaway patch records each hop. Its script joins them across machines, and uses only differences on one clock, so the two directions of a link are one phase.
+
+## The table: 3d3a6f90, 150,000 ops/s
+
+This is the best of three traced runs, of 20 s. The others had a p50 and p99 of 13 and 13,224 ms with a target at 3.3 cores of steal, and 11 and 3,332 with two targets out of sync.
+Latencies are in ms, and those of the limits are the median machine's.
+
+| | p50 | p99 |
+|---|--:|--:|
+| **Saved write, all machines** | **8.1** | **854** |
+| The median machine | 7.7 | 675 |
+| Its quiet disks | | 420 |
+| The shared disk, through a relay | 15 | 83 |
+| One byte's round trip from a host, and between the targets, in the same seconds | 3.1 + 2.6 | 11 + 18; the worst links 38 + 100 |
+| A drive alone, at the 143 MB/s of one copy, 20 s later | 0.2 | 0.5 to 3.8 |
+| **The limit: those two round trips and a sync** | **5.9** | **30** |
+| The same writes over plain TCP, without a store, in the next 15 s | 13 | 1,150; by pair 28, 202 and 1,316 |
+
+The median is 1.3 times its limit. The p99 has two limits. An echo has its own connection, so it never waits for the retransmission of another's data, which any design with these bytes
+does. Plain TCP includes that, but is no lower bound, because the steal has moved by then.
+
+The job has no end, so its phases are those of one request. Each cell is the mean in ms of the middle fifth, or of the slowest 1%.
+
+| Phase | Typical | Slowest 1% | Their largest phase |
+|---|--:|--:|--:|
+| The client's queue, which is full of waiting flushes, and the write | 0.42 | 688 | 43% |
+| Flush to the host | 0.10 | 0.19 | |
+| **Held in the host by a rate limit** | 0.01 | **780** | **57%** |
+| **Host to primary, and back** | **3.36** | 16 | |
+| Primary, until its append | 0.01 | 0.08 | |
+| **Primary to backup, and back** | **3.29** | 43 | |
+| Wait for the previous log write, on the later target | 0.32 | 0.75 | |
+| Its log write | 0.46 | 1.15 | |
+| Commit, reply to the client, and what could not be joined | 0.25 | 0.34 | |
+
+| Role | Computing | Sending | On the drive | Waiting |
+|---|---|---|---|---|
+| A host's thread | 7% | 4%, in 2,850 sends per second | Never | 89%, for requests and commits |
+| A data thread of a target | 24% | 5%, in 3,800 sends | A log write is active 57% of the time; 243 MB/s for each target | 71%, for messages and the drive; it polls meanwhile |
+| A machine of hosts, cores | Hosts 1.1 and generator 0.66, with their sends | 0.65 in the tunnel and the kernel, for 56 MB/s | | Steal 0.9, at most 2.6 |
+| A target's machine, cores | 2.4, with sends and polling | 1.6, for 144 MB/s in and 76 out | | Steal 0.6, at most 1.8 |
+| A monitor, cores | 0.18 | | | Idle |
+
+With eight machines of hosts, 90% is the seventh.
+
+| Phase | Half | 90% | Last | Why the last was last |
+|---|--:|--:|--:|---|
+| Start of 73 nodes, until all are healthy | | | 1.2 s | |
+| Create, open and prefill 2,400 disks | 31 s | 50 s | 51 s | Six ended 5 to 9 s apart, whatever their steal, so they wait for each other; not traced. Other runs took 15 to 99 s |
+| A machine's saved write, p50 | 7.5 ms | 9.5 | 13 | A slower machine: the last two had 2.6 and 2.2 cores of steal |
+| Its p99 | 663 ms | 1,260 | 1,260 | Waiting for others: the last two had the least steal, but their busy disks wrote most to the most starved target |
+| Drain after the load | 0.18 s | 0.47 | 0.50 | The same two, and a starved one |
+| Flush and detach | 1.7 s | 1.7 | 2.2 | |
+
+**The machines mostly wait, for the network: 82% of the typical saved write.** The drive has 10%, and fencevol's own threads the rest.
+
+**Why the last ones were last.** All of the slowest 1% went to the one pair whose targets had 1.8 and 1.0 cores of steal, and 95% were of the busiest disks. That pair's link retransmitted, and commits took up to 550 ms.
+But the slowest writes spent only 4% of their time on a link. They waited in their hosts, for one of two rate limits:
+
+| Limit | Seen in the traces | Whose |
+|---|---|---|
+| The primary's, after slow commits | A stall of 300 to 500 ms on one replication connection takes it to its minimum of 4 blocks per second, which also holds quiet disks for up to 1 s | The network's stall, which the limit prolongs. Without it, two steps had a p99 of 1,756 and 529 ms, against 2,626 and 1,100 in the next ones: too little to decide at that steal |
+| The host's, after slow round trips | On a starved machine of hosts, round trips of 10 to 40 ms held the busiest disks for 0.4 to 1.1 s, and did not fall | Ours, and [fixed](jittery-links.md) |
+
+Wrong guess: that the kernel's congestion control, BBR, causes the stalls. Switched on the open connections, CUBIC had a p99 of 2,755, 220 and 1,320 ms, and BBR 2,667 and 932 between them. A starved link lost
+4 to 5% of its bytes. The receive windows limited nothing.
+
+## Against 49ed8567
+
+The runs alternated, for 30 s in the first pair and 20 s in the others, which had other machines. Each cell has the median and the worst machine, in ms. Plain TCP ran right after each.
+
+| Commit | Saved write p50 | p99 | Plain TCP p99 | Ratio | Worst steal: hosts, targets | Running targets excluded |
+|---|---|---|--:|--:|---|---|
+| 3d3a6f90 | 10; 148 | 738; 27,100 | 1,910 | 0.4 | 4.3, 2.4 | |
+| 49ed8567 | 24; 100 | 4,340; 24,400 | 2,360 | 1.8 | 4.6, 3.1 | One, afterwards |
+| 3d3a6f90 | 8.3; 16 | 81; 117 | 76 | 1.1 | 3.3, 1.9 | |
+| 49ed8567 | 9.6; 16 | 1,860; 6,480 | 3,340 | 0.6 | 2.7, 2.0 | Three: before, during and afterwards |
+| 3d3a6f90 | 10; 71 | 484; 4,730 | 245 | 2.0 | 5.1, 2.7 | One, in the warm-up |
+| 49ed8567 | 6.6; 32 | 93; 3,420 | 74 | 1.3 | 4.4, 0.8 | |
+
+They show no difference between the commits. The median machine is within twice plain TCP in all six. In the four runs with over 4 cores of steal on a machine of hosts, such a machine was the worst.
