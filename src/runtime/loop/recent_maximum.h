@@ -1,4 +1,4 @@
-// The maximum of the recent samples of a duration.
+// The maximum of the recent samples of a quantity that is not negative.
 #pragma once
 
 #include <algorithm>
@@ -8,13 +8,14 @@
 namespace fencevol {
 
 // A sample counts for at least `period`, and for at most twice as long.
-class RecentMaximum {
+template <class Value>
+class BasicRecentMaximum {
  public:
-  explicit RecentMaximum(Duration period) : period_(period) {}
+  explicit BasicRecentMaximum(Duration period) : period_(period) {}
 
-  void record_sample(Duration sample, TimePoint now) {
+  void record_sample(Value sample, TimePoint now) {
     if (now >= period_end_) {
-      previous_ = now < period_end_ + period_ ? current_ : Duration::zero();
+      previous_ = now < period_end_ + period_ ? current_ : Value{};
       current_ = {};
       period_end_ = now - now.time_since_epoch() % period_ + period_;
     }
@@ -22,13 +23,15 @@ class RecentMaximum {
   }
 
   // As of the last sample.
-  Duration get_maximum() const { return std::max(previous_, current_); }
+  Value get_maximum() const { return std::max(previous_, current_); }
 
  private:
   Duration period_;
   TimePoint period_end_;
-  Duration previous_{};
-  Duration current_{};
+  Value previous_{};
+  Value current_{};
 };
+
+using RecentMaximum = BasicRecentMaximum<Duration>;
 
 }  // namespace fencevol

@@ -78,6 +78,33 @@ INSTANTIATE_TEST_SUITE_P(Resync, ResyncBesideABulkWriter,
                                          Load{30'000'000, true}, Load{30'000'000, false},
                                          Load{125'000'000, true}, Load{125'000'000, false}));
 
+class ResyncWithAPausingJoiner : public ResyncBesideABulkWriter {};
+
+// K1430. The first acknowledgement after a pause shows a low rate, although the joiner is fast.
+TEST_P(ResyncWithAPausingJoiner, KeepsTheRateOfASmallWriter) {
+  const PrimaryLog& log = get_service(cluster).get_log();
+  Duration max_interval{};
+  const auto write_for = [&](Duration duration) {
+    for (Duration time{}; time < duration; time += 100us) {
+      get_service(cluster).write_blocks({written_count++ % blocks_per_extent});
+      cluster.run_for(100us);
+      max_interval = std::max(max_interval, log.get_block_interval());
+    }
+  };
+  write_for(20ms);
+  ASSERT_FALSE(is_in_sync());
+  SimulatedDisk& disk = cluster.get_machine(0).get_disk();
+  disk.set_conditions({.is_stalled = true});
+  write_for(200ms);
+  disk.set_conditions({});
+  write_for(200ms);
+  EXPECT_LT(max_interval / 1us, 500) << "a disk may write 2,000 blocks per second";
+  cluster.verify_replicas();
+}
+
+INSTANTIATE_TEST_SUITE_P(Resync, ResyncWithAPausingJoiner,
+                         testing::Values(Load{125'000'000}, Load{250'000'000}));
+
 // K58. Without a limit, the writer keeps 4 MiB uncommitted, which take the link 2.8 s.
 TEST(FailBack, WaitsForAShortLogOnAFullLinkWithoutAPause) {
   constexpr uint64_t record_block_count = 32;

@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "runtime/loop/backlog_controller.h"
+#include "runtime/loop/recent_maximum.h"
 
 namespace fencevol {
 
@@ -35,7 +36,8 @@ class JoinerRate {
   BacklogController writer_controller_;
   std::deque<Send> sends_;
   uint64_t durable_byte_count_ = 0;
-  BlockInterval delivery_interval_{};  // Per block, during the last message's way to the joiner.
+  // In blocks per second, during a message's way to the joiner. A pause lowers only a few samples.
+  BasicRecentMaximum<double> delivery_rate_;
 };
 
 }  // namespace fencevol
