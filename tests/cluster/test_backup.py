@@ -12,6 +12,12 @@ from clients import open_disk
 from harness import KIB, MIB, run_command
 
 
+def list_dirty_ranges(host, disk):
+    command = ["nbdinfo", "--map=qemu:dirty-bitmap:monday", host.get_uri(f"{disk}@tuesday")]
+    runs = [line.split() for line in run_command(*command).stdout.splitlines()]
+    return [(int(run[0]), int(run[1])) for run in runs if run[3] == "dirty"]
+
+
 def test_incremental_backup_of_the_manual_has_writes_and_trims(shared_cluster, host, tmp_path):
     disk = shared_cluster.create_disk(8 * MIB)
     with open_disk(host, disk) as handle:
@@ -24,10 +30,26 @@ def test_incremental_backup_of_the_manual_has_writes_and_trims(shared_cluster, h
         run_manual_step(shared_cluster, disk, 1, tmp_path, keeps_snapshots=True)
         assert (tmp_path / "vm-1.raw").read_bytes() == handle.pread(8 * MIB, 0)
     assert [path.name for path in tmp_path.iterdir()] == ["vm-1.raw"]
-    command = ["nbdinfo", "--map=qemu:dirty-bitmap:monday", host.get_uri(f"{disk}@tuesday")]
-    runs = [line.split() for line in run_command(*command).stdout.splitlines()]
-    assert [(int(run[0]), int(run[1])) for run in runs if run[3] == "dirty"] == [
+    assert list_dirty_ranges(host, disk) == [
         (4 * KIB, 4 * KIB), (MIB, MIB), (3 * MIB, 8 * KIB), (6 * MIB, 4 * KIB)
+    ]
+
+
+def test_bitmap_lists_each_change_that_leaves_a_hole(shared_cluster, host):
+    """K910. The snapshot has a block in the first and the second MiB."""
+    disk = shared_cluster.create_disk(8 * MIB)
+    with open_disk(host, disk) as handle:
+        handle.pwrite(b"data" * 2, MIB - 4)
+        shared_cluster.run_cli("snapshot", "create", f"{disk}@monday")
+        for offset in (0, 3 * MIB):
+            handle.pwrite(b"data", offset, nbd.CMD_FLAG_FUA)
+            handle.trim(8 * KIB, offset)
+        handle.zero(4 * KIB, MIB + 8 * KIB)
+        handle.zero(4 * KIB, 5 * MIB)
+        handle.trim(MIB + 4 * KIB, 6 * MIB)  # Only these holes stay unlisted.
+        shared_cluster.run_cli("snapshot", "create", f"{disk}@tuesday")
+    assert list_dirty_ranges(host, disk) == [
+        (0, 4 * KIB), (MIB + 8 * KIB, 4 * KIB), (3 * MIB, MIB), (5 * MIB, MIB)
     ]
 
 
@@ -53,7 +75,7 @@ def test_incremental_backup_fails_without_space(shared_cluster, host, tmp_path, 
         assert (tmp_path / "vm-1.raw").read_bytes() == handle.pread(8 * MIB, 0)
 
 
-# K910. Both changes leave holes that the next bitmap omits.
+# K910. Both changes leave holes, and no bitmap lists those of the rollback.
 @pytest.mark.parametrize("change", ["zeroing", "rollback"])
 def test_repeated_backup_undoes_the_failed_attempt(shared_cluster, host, tmp_path, change):
     disk = shared_cluster.create_disk(8 * MIB)

@@ -181,6 +181,10 @@ class DiskHandle {
   // Makes the range read as zeros. If `deallocate` is set, extents that it covers are freed;
   // otherwise they are allocated.
   virtual void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) = 0;
+  // As zero() with `deallocate`, except that no dirty bitmap has to list the range's holes.
+  virtual void trim(uint64_t offset, uint64_t length, Callback<Status> done) {
+    zero(offset, length, /*deallocate=*/true, std::move(done));
+  }
   // Makes the running calls of zero() fail early, and those of write() instead of waiting for a
   // lock. Any part of their ranges may be modified. No further call may follow.
   virtual void cancel_modifications() {}

@@ -617,6 +617,9 @@ void Transmission::submit_operation(OperationIterator operation) {
     case command_block_status:
       start_block_status(operation, 0);
       break;
+    case command_trim:
+      disk_->trim(offset, length, finish);
+      break;
     default:
       disk_->zero(offset, length, (request.flags & command_flag_no_hole) == 0, finish);
   }

@@ -60,6 +60,16 @@ class LayerIoTest : public testing::Test, public WithSnapshots<RepairFixture> {
         .map(list_flagged_ranges);
   }
 
+  Status trim_range(DiskHandle& handle, uint64_t offset, uint64_t length) {
+    return run_operation<Status>([&](auto done) { handle.trim(offset, length, done); });
+  }
+
+  // Returns the bitmap of a new snapshot of "disk" since "disk@old".
+  Result<Ranges> list_changes_since_old() {
+    EXPECT_TRUE(create_snapshots(1, {"disk@new"}));
+    return list_changed_ranges(open_disk(2, "disk@new"), "old");
+  }
+
   Names list_bitmaps(const std::string& name) {
     return run_operation<Result<Names>>(
                [&](auto done) { get_manager(1).list_dirty_bitmaps(name, done); })
@@ -358,9 +368,9 @@ TEST_F(LayerIoTest, ReadingASnapshotGetsNoHostFenced) {
 TEST_F(LayerIoTest, ADirtyBitmapCoversWritesAndTrimsThroughMerges) {
   DiskHandle& disk = open_disk(1, "disk");
   ASSERT_TRUE(write_bytes(disk, block_size + 1, Bytes(1, 2)));
-  ASSERT_TRUE(zero_range(disk, extent_size, 2 * extent_size, true));
+  ASSERT_TRUE(trim_range(disk, extent_size, 2 * extent_size));
   ASSERT_TRUE(create_snapshots(1, {"disk@middle"}));
-  ASSERT_TRUE(zero_range(disk, 3 * block_size, 9 * block_size, true));
+  ASSERT_TRUE(trim_range(disk, 3 * block_size, 9 * block_size));
   ASSERT_TRUE(write_bytes(disk, 3 * extent_size, Bytes(block_size, 2)));
   ASSERT_TRUE(create_snapshots(1, {"disk@new"}));
   ASSERT_TRUE(write_bytes(disk, 0, Bytes(block_size, 3)));
@@ -391,6 +401,47 @@ TEST_F(LayerIoTest, ADirtyBitmapKeepsAnExtentThatWasWrittenAndThenTrimmed) {
   ASSERT_TRUE(create_snapshots(1, {"disk@new"}));
   EXPECT_EQ(list_changed_ranges(open_disk(2, "disk@new"), "old"),
             (Ranges{{2 * extent_size, 2 * extent_size}}));
+}
+
+// K910. Only extents 0 and 1 inherit blocks.
+TEST_F(LayerIoTest, ADirtyBitmapKeepsABlockThatWasWrittenAndThenTrimmed) {
+  DiskHandle& disk = open_disk(1, "disk");
+  write_values(1, "disk", {8 * block_size, 2 * extent_size}, 2);
+  ASSERT_TRUE(create_snapshots(1, {"disk@middle"}));
+  ASSERT_TRUE(delete_snapshots(1, {"disk@middle"}));
+  for (const uint64_t offset :
+       std::array<uint64_t, 3>{written_size, 2 * extent_size, 3 * extent_size}) {
+    ASSERT_TRUE(trim_range(disk, offset, 16 * block_size));
+  }
+  EXPECT_EQ(read_values(2, "disk", {0, 8 * block_size, 2 * extent_size}), (Values{1, 0, 0}));
+  EXPECT_EQ(list_changes_since_old(),
+            (Ranges{{8 * block_size, block_size}, {2 * extent_size, extent_size}}));
+}
+
+// K910.
+TEST_F(LayerIoTest, ADirtyBitmapListsZeroedHoles) {
+  DiskHandle& disk = open_disk(1, "disk");
+  ASSERT_TRUE(zero_range(disk, 8 * block_size + 1, 2 * block_size, true));
+  ASSERT_TRUE(zero_range(disk, extent_size + 8 * block_size, block_size, false));
+  ASSERT_TRUE(zero_range(disk, 2 * extent_size, extent_size + block_size, true));
+  EXPECT_EQ(list_changes_since_old(), (Ranges{{8 * block_size, 3 * block_size},
+                                              {extent_size + 8 * block_size, block_size},
+                                              {2 * extent_size, 2 * extent_size}}));
+  EXPECT_EQ(list_allocated_ranges(disk), (Ranges{{0, 2 * extent_size}}));
+}
+
+// K910, I24.
+TEST_F(LayerIoTest, ATrimBesideASilentReaderStaysInTheDirtyBitmap) {
+  DiskHandle& disk = open_disk(1, "disk");
+  ASSERT_TRUE(write_bytes(disk, 2 * extent_size, Bytes(block_size, 2)));
+  flush_disk(disk);
+  for (const size_t host : {1, 0}) {
+    ASSERT_EQ(read_values(host, "disk", {3 * extent_size}), Values{0});
+  }
+  crash_host(0);
+  ASSERT_TRUE(trim_range(disk, 2 * extent_size, 2 * block_size));
+  fence_host(0);
+  EXPECT_EQ(list_changes_since_old(), (Ranges{{2 * extent_size, block_size}}));
 }
 
 // K1153.

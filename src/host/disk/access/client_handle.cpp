@@ -192,7 +192,13 @@ void ClientHandle::write(uint64_t offset, ByteView data, Callback<Status> done) 
 }
 
 void ClientHandle::zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) {
-  run_modification(chain_.zero(info_, offset, length, deallocate, cancellation_), std::move(done));
+  const ZeroMode mode = deallocate ? ZeroMode::deallocate : ZeroMode::allocate;
+  run_modification(chain_.zero(info_, offset, length, mode, cancellation_), std::move(done));
+}
+
+void ClientHandle::trim(uint64_t offset, uint64_t length, Callback<Status> done) {
+  run_modification(chain_.zero(info_, offset, length, ZeroMode::trim, cancellation_),
+                   std::move(done));
 }
 
 void ClientHandle::cancel_modifications() {

@@ -72,6 +72,7 @@ class ClientHandle final : public DiskHandle {
   void track_nested_locks(uint64_t process_key,
                           const std::vector<uint64_t>& ancestor_keys) override;
   void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) override;
+  void trim(uint64_t offset, uint64_t length, Callback<Status> done) override;
   void cancel_modifications() override;
   void flush(Callback<Status> done) override;
   void get_allocation(uint64_t offset, uint64_t length,

@@ -223,6 +223,21 @@ Task<Result<uint64_t>> ExtentMap::free_next_extents(DiskWriteState& disk, uint64
                                          cancellation);
 }
 
+Task<> ExtentMap::try_set_opaque_flag(uint64_t layer_id, uint64_t disk_extent) {
+  Transaction transaction =
+      co_await store_.get_journal().start_transaction(get_transaction_size(1, sizeof(MapEntry)));
+  Result<BlockPin> pin = co_await store_.pin_intact_block(
+      get_map_block(layer_id, disk_extent), LockMode::exclusive, {.is_optional = true});
+  if (!pin) {
+    co_return;
+  }
+  const MapEntry entry = get_map_entry(pin->get_bytes(), disk_extent);
+  if (entry == get_mapping(entry) && co_await store_.ensure_block_space(*pin)) {
+    transaction.write_value(*pin, entry | opaque_entry_flag, get_map_entry_offset(disk_extent));
+    transaction.finish();
+  }
+}
+
 // An error leaves the extent mapped, which the discard allows.
 Task<> ExtentMap::free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent) {
   Transaction transaction =

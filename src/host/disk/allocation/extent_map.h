@@ -46,7 +46,8 @@ struct TrimOptions {
   // then passes the extents that it has not freed to this, which zeroes them and leaves them
   // mapped.
   std::function<Task<Status>(uint64_t begin, uint64_t end)> zero_mapped_extents;
-  std::vector<uint64_t> inheriting_extents;  // Ascending. An ancestor has them, and is not hidden.
+  // Ascending. They become opaque even if they are holes: to hide an ancestor, or for a bitmap.
+  std::vector<uint64_t> inheriting_extents;
 };
 
 // As get_map_entry(), but fails for an invalid entry.
@@ -112,6 +113,9 @@ class ExtentMap {
   // The same for a client. P6: each extent changes once, under one pin.
   Task<Status> trim_extents(DiskWriteState& disk, uint64_t begin, uint64_t end,
                             const Cancellation& cancellation, TrimOptions options);
+  // I18, I24: changes nothing if the entry is lost, or the flag needs space or a silent host's
+  // lock.
+  Task<> try_set_opaque_flag(uint64_t layer_id, uint64_t disk_extent);
   // Frees the extent if `disk.discarded_ranges` still covers it, and it reads as zeros.
   Task<> free_discarded_extent(DiskWriteState& disk, uint64_t disk_extent);
 

@@ -117,7 +117,8 @@ class Catalog {
 
   // Searches for the entry with `name` and `disk_id`, or without an id for the owner of `name`.
   Task<Result<Location>> locate_entry(std::string name, std::optional<uint64_t> disk_id);
-  Task<Result<std::vector<uint64_t>>> list_layers(uint64_t head_id);
+  // The result has no locks.
+  Task<Result<LayerChain>> list_layers(CatalogEntry top_entry);
   Task<Result<CatalogEntry>> read_entry_copy(uint64_t disk_id);
   Task<Result<BlockIndex>> find_page_with_space(const CatalogEntry& entry,
                                                 BlockIndex first_block = 0,

@@ -78,8 +78,10 @@ Task<Result<CatalogEntry>> Catalog::read_layer_entry(uint64_t layer_id) {
   return store_.run_with_transient_lock(get_header_block(layer_id), read_entry_copy(layer_id));
 }
 
-Task<Result<std::vector<uint64_t>>> Catalog::list_layers(uint64_t head_id) {
-  std::vector<uint64_t> layer_ids;
+Task<Result<LayerChain>> Catalog::list_layers(CatalogEntry top_entry) {
+  const uint64_t head_id = top_entry.get_head_id();
+  LayerChain chain{.is_read_only = top_entry.is_snapshot()};
+  std::vector<uint64_t>& layer_ids = chain.layer_ids;
   for (uint64_t layer_id = head_id; layer_id != 0;) {
     const Result<CatalogEntry> entry = co_await read_layer_entry(layer_id);
     if (!entry) {
@@ -90,23 +92,26 @@ Task<Result<std::vector<uint64_t>>> Catalog::list_layers(uint64_t head_id) {
                            "the chain of layer {} is broken at layer {}; run `fencevol check`",
                            head_id, layer_id);
     }
+    if (layer_ids.size() == 1) {
+      chain.has_dirty_bitmaps = entry->get_owner_id() == top_entry.get_owner_id();
+    }
     layer_ids.push_back(std::exchange(layer_id, entry->get_parent_id()));
   }
-  co_return layer_ids;
+  co_return chain;
 }
 
 // A merge can remove a layer until it is locked. The chain is therefore read until two readings
 // agree, with the locks taken in between.
 Task<Result<LayerChain>> Catalog::read_chain(CatalogEntry entry) {
-  LayerChain chain{.layer_ids = {entry.id}, .is_read_only = entry.is_snapshot()};
   if (!entry.layer) {
-    co_return chain;
+    co_return LayerChain{.layer_ids = std::vector(1, entry.id)};
   }
   const auto locks = std::make_shared<std::list<AdvisoryLockGuard>>();
-  chain.locks = locks;
   Result<std::vector<uint64_t>> previous_ids;
   while (true) {
-    const Result<std::vector<uint64_t>> layer_ids = co_await list_layers(entry.get_head_id());
+    Result<LayerChain> chain = co_await list_layers(entry);
+    const Result<std::vector<uint64_t>> layer_ids =
+        chain.map([](const LayerChain& value) { return value.layer_ids; });
     if (!layer_ids && layer_ids.error().code != ErrorCode::not_found) {
       co_return forward_error(layer_ids);
     }
@@ -115,7 +120,7 @@ Task<Result<LayerChain>> Catalog::read_chain(CatalogEntry entry) {
                            layer_ids.error().message);
     }
     if (layer_ids && previous_ids && *layer_ids == *previous_ids) {
-      chain.layer_ids = *layer_ids;
+      chain->locks = locks;
       co_return chain;
     }
     previous_ids = layer_ids;

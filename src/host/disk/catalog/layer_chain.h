@@ -14,6 +14,8 @@ struct LayerChain {
   // no snapshot has only its own id. A layer maps nothing beyond the size of its disk.
   std::vector<uint64_t> layer_ids;
   bool is_read_only = false;  // Of a snapshot.
+  // The head's parent belongs to the same disk, so a dirty bitmap can cover the head.
+  bool has_dirty_bitmaps = false;
   // While a copy of this exists, the slot of no layer passes to another disk (P8).
   std::shared_ptr<void> locks;
 };

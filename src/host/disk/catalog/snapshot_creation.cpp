@@ -206,6 +206,7 @@ Task<Status> SnapshotMaintenance::add_pending_snapshot(Operand& operand) {
   co_await locks->first.acquire(volume_, get_layer_resource(snapshot.id), LockMode::shared, true);
   locks->second = std::exchange(chain->locks, locks);
   chain->layer_ids.insert(chain->layer_ids.begin(), snapshot.id);
+  chain->has_dirty_bitmaps = true;
   disk.layer->head_id = snapshot.id;
   const Status status = co_await catalog_.update_entry(disk);
   co_return status.map([&] {

@@ -154,44 +154,49 @@ Task<Status> LayerWriter::map_head_extent(uint64_t disk_extent) {
 
 // The whole blocks come first: on a full store they release the space that the rest needs.
 Task<Status> LayerWriter::zero(const DiskInfo& info, uint64_t offset, uint64_t length,
-                               bool deallocate, const Cancellation& cancellation) {
+                               ZeroMode mode, const Cancellation& cancellation) {
   const auto [blocks_begin, blocks_end] = find_whole_blocks(offset, length);
-  const Status status = co_await zero_blocks(blocks_begin, blocks_end, deallocate, cancellation);
+  const Status status = co_await zero_blocks(blocks_begin, blocks_end, mode, cancellation);
   if (!status) {
     co_return status;
   }
-  co_return co_await run_unless_cancelled(
-      modify_edges(info, offset, length, {.deallocates = deallocate}), cancellation);
+  const Content zeros{.deallocates = mode != ZeroMode::allocate && !must_record_holes(mode)};
+  co_return co_await run_unless_cancelled(modify_edges(info, offset, length, zeros), cancellation);
 }
 
-Task<Status> LayerWriter::zero_blocks(uint64_t begin, uint64_t end, bool deallocate,
+Task<Status> LayerWriter::zero_blocks(uint64_t begin, uint64_t end, ZeroMode mode,
                                       const Cancellation& cancellation) {
   const uint64_t first_extent = divide_round_up(begin, extent_size);
   const uint64_t end_extent = end / extent_size;
   if (first_extent >= end_extent) {
-    return zero_parts(begin, end, deallocate, cancellation);
+    return zero_parts(begin, end, mode, cancellation);
   }
   std::vector<Task<Status>> tasks;
-  tasks.push_back(deallocate ? free_extents(first_extent, end_extent, cancellation)
-                             : zero_parts(first_extent * extent_size, end_extent * extent_size,
-                                          deallocate, cancellation));
-  tasks.push_back(zero_parts(begin, first_extent * extent_size, deallocate, cancellation));
-  tasks.push_back(zero_parts(end_extent * extent_size, end, deallocate, cancellation));
+  tasks.push_back(
+      mode != ZeroMode::allocate
+          ? free_extents(first_extent, end_extent, mode, cancellation)
+          : zero_parts(first_extent * extent_size, end_extent * extent_size, mode, cancellation));
+  tasks.push_back(zero_parts(begin, first_extent * extent_size, mode, cancellation));
+  tasks.push_back(zero_parts(end_extent * extent_size, end, mode, cancellation));
   return head_.large_zero_limiter.run_task(run_concurrently(std::move(tasks)));
 }
 
-Task<Status> LayerWriter::zero_parts(uint64_t begin, uint64_t end, bool deallocate,
+Task<Status> LayerWriter::zero_parts(uint64_t begin, uint64_t end, ZeroMode mode,
                                      const Cancellation& cancellation) {
-  return for_each_part(
-      begin, end, transfer_concurrency, [=, this, &cancellation](uint64_t offset, uint32_t length) {
-        return run_unless_cancelled(zero_part(offset, length, deallocate), cancellation);
-      });
+  return for_each_part(begin, end, transfer_concurrency,
+                       [=, this, &cancellation](uint64_t offset, uint32_t length) {
+                         return run_unless_cancelled(zero_part(offset, length, mode), cancellation);
+                       });
 }
 
 // A merge can copy the head's blocks into its parent, so the pins last until the head is changed.
-Task<Status> LayerWriter::zero_part(uint64_t offset, uint32_t length, bool deallocate) {
+Task<Status> LayerWriter::zero_part(uint64_t offset, uint32_t length, ZeroMode mode) {
   const uint64_t disk_extent = offset / extent_size;
   const ByteRange range{static_cast<uint32_t>(offset % extent_size), length};
+  const bool deallocate = mode != ZeroMode::allocate;
+  if (has_dirty_bitmaps_) {
+    co_await try_mark_extent(disk_extent, mode);
+  }
   for (Status status;; status = co_await map_head_extent(disk_extent)) {
     if (!status) {
       co_return status;
@@ -211,9 +216,9 @@ Task<Status> LayerWriter::zero_part(uint64_t offset, uint32_t length, bool deall
                                    LayerLookup::Precision::exact);
     const BlockMask inherited = ancestors.get_occupied_blocks();
     if (head->address) {
-      co_return co_await zero_pinned_part(*head->address, range, inherited, deallocate);
+      co_return co_await zero_pinned_part(*head->address, range, inherited, mode);
     }
-    if (deallocate && inherited.is_empty()) {
+    if (deallocate && inherited.is_empty() && !must_record_holes(mode)) {
       co_return {};
     }
   }
@@ -221,23 +226,47 @@ Task<Status> LayerWriter::zero_part(uint64_t offset, uint32_t length, bool deall
 
 // A reserved block may count as unmapped, so only a block of zeros hides an inherited one.
 Task<Status> LayerWriter::zero_pinned_part(ExtentAddress extent, ByteRange range,
-                                           BlockMask inherited, bool deallocate) {
+                                           BlockMask inherited, ZeroMode mode) {
   std::vector<Task<Status>> tasks;
   const BlockMask rest = range.get_blocks() - inherited;
-  if (deallocate && !rest.is_empty()) {
+  BlockMask stored = inherited;  // They become blocks of zeros.
+  if (must_record_holes(mode)) {
+    stored |= rest;
+  } else if (has_dirty_bitmaps_ && !rest.is_empty()) {
+    // P6: the other blocks are holes now, so the trim need not erase a later write to them.
+    stored |= co_await await_callback<BlockMask>([&](auto done) {
+      store_.get_volume().get_mapped_blocks(extent, rest, /*is_passive=*/false, std::move(done));
+    });
+  } else if (mode != ZeroMode::allocate && !rest.is_empty()) {
     tasks.push_back(store_.zero_blocks(extent, rest));
   } else {
     for_each_block_run(rest, range,
                        [&](ByteRange run) { tasks.push_back(io_.reserve_blocks(extent, run)); });
   }
-  for_each_block_run(inherited, range, [&](ByteRange run) {
+  for_each_block_run(stored, range, [&](ByteRange run) {
     increment_counter<"layers.inherited_run_zeroed">();
     tasks.push_back(io_.write_bytes(head_, extent, run.offset, get_zeros(run.length)));
   });
-  return run_concurrently(std::move(tasks));
+  co_return co_await run_concurrently(std::move(tasks));
 }
 
-Task<Status> LayerWriter::free_extents(uint64_t begin, uint64_t end,
+// No layer gains an extent that it and its ancestors lack, so the lookup's pins need not last.
+Task<> LayerWriter::try_mark_extent(uint64_t disk_extent, ZeroMode mode) {
+  {
+    ChainEntries entries;
+    if (!co_await entries.pin_blocks(store_, layer_ids_, disk_extent)) {
+      co_return;
+    }
+    const MapEntry entry = entries.get_entry(0, disk_extent);
+    if (is_entry_terminal(entry) || (entry == 0 && !must_record_holes(mode)) ||
+        entries.find_occupied_layer(1, disk_extent)) {
+      co_return;
+    }
+  }
+  co_await io_.get_map().try_set_opaque_flag(head_.disk_id, disk_extent);
+}
+
+Task<Status> LayerWriter::free_extents(uint64_t begin, uint64_t end, ZeroMode mode,
                                        const Cancellation& cancellation) {
   const uint64_t first_block = begin / entries_per_map_block;
   const uint64_t block_count = divide_round_up(end, entries_per_map_block) - first_block;
@@ -246,19 +275,20 @@ Task<Status> LayerWriter::free_extents(uint64_t begin, uint64_t end,
         const uint64_t block_begin = (first_block + index) * entries_per_map_block;
         return run_unless_cancelled(
             free_block_extents(std::max(begin, block_begin),
-                               std::min(end, block_begin + entries_per_map_block), cancellation),
+                               std::min(end, block_begin + entries_per_map_block), mode,
+                               cancellation),
             cancellation);
       });
 }
 
-Task<Status> LayerWriter::free_block_extents(uint64_t begin, uint64_t end,
+Task<Status> LayerWriter::free_block_extents(uint64_t begin, uint64_t end, ZeroMode mode,
                                              const Cancellation& cancellation) {
-  Result<std::vector<uint64_t>> extents = co_await list_inheriting_extents(begin, end);
+  Result<std::vector<uint64_t>> extents = co_await list_inheriting_extents(begin, end, mode);
   if (!extents) {
     co_return forward_error(extents);
   }
-  const auto zero_mapped_extents = [this, &cancellation](uint64_t first, uint64_t next) {
-    return zero_parts(first * extent_size, next * extent_size, /*deallocate=*/true, cancellation);
+  const auto zero_mapped_extents = [=, this, &cancellation](uint64_t first, uint64_t next) {
+    return zero_parts(first * extent_size, next * extent_size, mode, cancellation);
   };
   Task<Status> trim = io_.get_map().trim_extents(head_, begin, end, cancellation,
                                                  {zero_mapped_extents, std::move(*extents)});
@@ -266,14 +296,15 @@ Task<Status> LayerWriter::free_block_extents(uint64_t begin, uint64_t end,
 }
 
 Task<Result<std::vector<uint64_t>>> LayerWriter::list_inheriting_extents(uint64_t begin,
-                                                                         uint64_t end) {
+                                                                         uint64_t end,
+                                                                         ZeroMode mode) {
   ChainEntries entries;
   const Status status = co_await entries.pin_blocks(store_, layer_ids_, begin);
   std::vector<uint64_t> extents;
   for (uint64_t extent = begin; status && extent < end; ++extent) {
     // The head's map block may be readable again by the time that its extents are freed.
     const bool is_hidden = entries.get_pin(0) && is_entry_terminal(entries.get_entry(0, extent));
-    if (!is_hidden && entries.find_occupied_layer(1, extent)) {
+    if (!is_hidden && (must_record_holes(mode) || entries.find_occupied_layer(1, extent))) {
       extents.push_back(extent);
     }
   }

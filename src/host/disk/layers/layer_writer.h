@@ -1,24 +1,35 @@
 // Modifies the head of a chain of layers. The head must never lack a block that it should hide, so
 // a partial write first copies the inherited block, and zeroing hides what the ancestors have.
 //
+// A dirty bitmap lists the head's stored blocks and its opaque extents. So where a bitmap can cover
+// the head, each zeroing but the trim of a hole leaves an opaque entry or blocks of zeros.
+//
 // The ancestors must not be modified meanwhile, except by a merge.
 #pragma once
 
 #include "host/disk/access/disk_io.h"
+#include "host/disk/catalog/layer_chain.h"
 #include "host/disk/layers/layer_lookup.h"
 
 namespace fencevol {
 
+// DiskHandle::trim(), and DiskHandle::zero() with and without `deallocate`.
+enum class ZeroMode : uint8_t { trim, deallocate, allocate };
+
 // Its tasks behave as those of DiskIo with the same names.
 class LayerWriter {
  public:
-  // `head` belongs to the first of `layer_ids`.
-  LayerWriter(DiskIo& io, DiskWriteState& head, LayerIds layer_ids)
-      : io_(io), store_(io.get_store()), head_(head), layer_ids_(layer_ids) {}
+  // `head` belongs to the first layer of `chain`, which outlives the writer.
+  LayerWriter(DiskIo& io, DiskWriteState& head, const LayerChain& chain)
+      : io_(io),
+        store_(io.get_store()),
+        head_(head),
+        layer_ids_(chain.layer_ids),
+        has_dirty_bitmaps_(chain.has_dirty_bitmaps) {}
 
   Task<Status> write(const DiskInfo& info, uint64_t offset, ByteView data,
                      const Cancellation& cancellation);
-  Task<Status> zero(const DiskInfo& info, uint64_t offset, uint64_t length, bool deallocate,
+  Task<Status> zero(const DiskInfo& info, uint64_t offset, uint64_t length, ZeroMode mode,
                     const Cancellation& cancellation);
   Task<Result<uint64_t>> execute_atomic(uint64_t offset, AtomicOperation operation);
 
@@ -40,23 +51,32 @@ class LayerWriter {
   Task<Status> map_head_extent(uint64_t disk_extent);
 
   // Takes a range of whole blocks.
-  Task<Status> zero_blocks(uint64_t begin, uint64_t end, bool deallocate,
+  Task<Status> zero_blocks(uint64_t begin, uint64_t end, ZeroMode mode,
                            const Cancellation& cancellation);
-  Task<Status> zero_parts(uint64_t begin, uint64_t end, bool deallocate,
+  Task<Status> zero_parts(uint64_t begin, uint64_t end, ZeroMode mode,
                           const Cancellation& cancellation);
   // The same within one extent.
-  Task<Status> zero_part(uint64_t offset, uint32_t length, bool deallocate);
+  Task<Status> zero_part(uint64_t offset, uint32_t length, ZeroMode mode);
   Task<Status> zero_pinned_part(ExtentAddress extent, ByteRange range, BlockMask inherited,
-                                bool deallocate);
-  Task<Status> free_extents(uint64_t begin, uint64_t end, const Cancellation& cancellation);
+                                ZeroMode mode);
+  // Makes the head's entry opaque if that hides nothing, and needs no wait for a silent host.
+  Task<> try_mark_extent(uint64_t disk_extent, ZeroMode mode);
+  Task<Status> free_extents(uint64_t begin, uint64_t end, ZeroMode mode,
+                            const Cancellation& cancellation);
   // These two take extents of one map block.
-  Task<Status> free_block_extents(uint64_t begin, uint64_t end, const Cancellation& cancellation);
-  Task<Result<std::vector<uint64_t>>> list_inheriting_extents(uint64_t begin, uint64_t end);
+  Task<Status> free_block_extents(uint64_t begin, uint64_t end, ZeroMode mode,
+                                  const Cancellation& cancellation);
+  Task<Result<std::vector<uint64_t>>> list_inheriting_extents(uint64_t begin, uint64_t end,
+                                                              ZeroMode mode);
+  bool must_record_holes(ZeroMode mode) const {
+    return has_dirty_bitmaps_ && mode != ZeroMode::trim;
+  }
 
   DiskIo& io_;
   MetadataStore& store_;
   DiskWriteState& head_;
   LayerIds layer_ids_;
+  bool has_dirty_bitmaps_;
 };
 
 }  // namespace fencevol

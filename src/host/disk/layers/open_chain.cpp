@@ -19,7 +19,7 @@ OpenChain::State::State(DiskIo& io, LayerChain layers, std::shared_ptr<DiskWrite
                         ? std::make_unique<MetadataStore>(io.get_store().make_passive_store())
                         : nullptr),
       reader(passive_store ? *passive_store : io.get_store(), chain.layer_ids),
-      writer(io, *head, chain.layer_ids) {}
+      writer(io, *head, chain) {}
 
 void OpenChain::set_initial_chain(LayerChain chain) {
   if (!has_chain()) {
@@ -121,11 +121,11 @@ Task<Status> OpenChain::write(const DiskInfo& info, uint64_t offset, ByteView da
                                       !has_only_whole_blocks(offset, data.size()), std::move(task));
 }
 
-Task<Status> OpenChain::zero(const DiskInfo& info, uint64_t offset, uint64_t length,
-                             bool deallocate, const Cancellation& cancellation) {
-  Task<Status> task = is_plain_
-                          ? io_.zero(disk_, info, offset, length, deallocate, cancellation)
-                          : current_->writer.zero(info, offset, length, deallocate, cancellation);
+Task<Status> OpenChain::zero(const DiskInfo& info, uint64_t offset, uint64_t length, ZeroMode mode,
+                             const Cancellation& cancellation) {
+  const bool deallocate = mode != ZeroMode::allocate;
+  Task<Status> task = is_plain_ ? io_.zero(disk_, info, offset, length, deallocate, cancellation)
+                                : current_->writer.zero(info, offset, length, mode, cancellation);
   co_return co_await run_modification(current_, {offset, length}, true, std::move(task));
 }
 

@@ -69,7 +69,7 @@ class OpenChain {
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t length);
   Task<Status> write(const DiskInfo& info, uint64_t offset, ByteView data,
                      const Cancellation& cancellation = no_cancellation);
-  Task<Status> zero(const DiskInfo& info, uint64_t offset, uint64_t length, bool deallocate,
+  Task<Status> zero(const DiskInfo& info, uint64_t offset, uint64_t length, ZeroMode mode,
                     const Cancellation& cancellation);
   Task<Result<uint64_t>> execute_atomic(uint64_t offset, AtomicOperation operation);
 

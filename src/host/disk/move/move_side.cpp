@@ -258,7 +258,8 @@ Task<Status> MoveSide::write_range(uint64_t offset, ChunkContent content, bool i
 
 Task<Status> MoveSide::zero_range(DiskRange range, bool deallocate) {
   const DiskInfo info = get_info();
-  co_return co_await reference_->get_chain().zero(info, range.offset, range.length, deallocate,
+  const ZeroMode mode = deallocate ? ZeroMode::trim : ZeroMode::allocate;
+  co_return co_await reference_->get_chain().zero(info, range.offset, range.length, mode,
                                                   no_cancellation);
 }
 
