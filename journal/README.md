@@ -26,6 +26,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [adding-monitors](adding-monitors.md): Three monitors to five and back, and monitors at other addresses
 - [spare-readiness](spare-readiness.md): What a spare proves before it replaces a target
 - [lost-moves](lost-moves.md): Which nodes must report after a cold start with a blank target
+- [runtime-versions](runtime-versions.md): How a host notices that its runtime files have older content
 - [spares](spares.md): Who assigns a spare, and how the replaced target stays out
 - [slow-targets](slow-targets.md): Excluding a target whose disk, link or reads are far worse than its peer's
 - [saturation](saturation.md): Why saturated machines got running hosts fenced and targets excluded

@@ -7,7 +7,7 @@ This review is model-labelled. Its author wrote none of the code. It read each c
 | Finding | Evidence | State |
 |---|---|---|
 | [K680](bugs/K680-older-crash-log.md): old chunks of the crash log are drained | Real processes | Fixed |
-| K680: a whole log that is overwritten in place hides a lost write | Real processes | Open |
+| K680: a whole log that is overwritten in place hides a lost write | Real processes | Fixed later |
 | [K681](bugs/K681-stale-client-of-a-moved-disk.md): a stale plain client opens a moved disk after the loss of the registry | Real processes | Fixed |
 | K681: the same before its host learns of its fence in the source | Reading | Fixed |
 | A lock that is requested while a move commits is missing from the destination's record, so a client under it could resume after a crash | Reading | Fixed, without a test: the window is one commit long |

@@ -1,6 +1,6 @@
 # K680: An older content of the crash log overwrites saved data, or hides a lost write
 
-Found by a model in the [review of recovery](../review-recovery.md). The first part is fixed, and the second is open.
+Found by a model in the [review of recovery](../review-recovery.md).
 
 **Old chunks under a current head.** The primary's last sequence was compared only with the head. A chunk that was overwritten in place with its
 earlier content passed every test: its tag and its checksums were valid. The drain then wrote a block that had long been committed and superseded,
@@ -11,10 +11,7 @@ between any two stores leaves the chunks equal to one of them. That adds two sto
 `test_damaged_or_outdated_log_is_not_drained[old_chunks]` failed before the fix.
 
 **The whole log of one earlier instant.** It equals the log of a host that was killed at that instant. The primary contradicts it only on a shard for
-which it has an entry, and only if a later write was sent. `tests/known_bugs/test_overwritten_crash_log.py` shows the lost write.
+which it has an entry, and only if a later write was sent.
 
-| Option | Why it was not built |
-|---|---|
-| Ask every primary for its last sequence | It misses the writes that were never sent, and an idle host could no longer resume after a fence or a failover |
-| Compare the head's change time, which no copy can set | A store into a mapping changes it at any write fault, so after each write-back outside tmpfs. The restore of a file system's snapshot keeps it |
-| Keep the last serial in System V shared memory, which no file tool copies | It is complete, but needs a new interface of the runtime and the simulator, and a cleanup of segments. It is the option to build if runtime directories do get restored |
+**Fix.** The sums are also in System V shared memory, and the drain compares them; see [the design](../runtime-versions.md), which has the cost.
+`test_older_content_of_the_whole_log_hides_no_lost_write` failed before the fix.

@@ -15,6 +15,7 @@
 #include "base/log.h"
 #include "runtime/argument_reader.h"
 #include "runtime/file/file_names.h"
+#include "runtime/file/kernel_region.h"
 #include "runtime/file/mapped_region.h"
 #include "runtime/file/mount_points.h"
 #include "runtime/file/system_files.h"
@@ -185,6 +186,9 @@ class UringRuntime final : public SystemRuntime {
   Result<std::unique_ptr<VolatileRegion>> map_volatile_region(const std::string& path,
                                                               size_t size) override {
     return map_region_file(path, size);
+  }
+  Result<std::unique_ptr<VolatileRegion>> map_kernel_region(const std::string& directory) override {
+    return map_directory_segment(directory);
   }
   bool is_process_alive(const ProcessIdentity& process) const override {
     return is_process_running(process);

@@ -342,6 +342,21 @@ def test_damaged_or_outdated_log_is_not_drained(cluster, damage):
     assert read_block(host, disk) == b"\2" * 4096
 
 
+def test_older_content_of_the_whole_log_hides_no_lost_write(cluster):
+    """K680. The lost write was never sent, so no primary contradicts the log."""
+    host = cluster.hosts[0]
+    export, handle = attach_and_write(host, cluster.create_disk())
+    handle.flush()
+    directory = cluster.get_runtime_directory(host)
+    old_files = {path: path.read_bytes() for path in directory.glob("crash-log.*")}
+    handle.pwrite(b"\2" * 4096, 0)
+    host.kill_process()
+    for path, content in old_files.items():
+        path.write_bytes(content)
+    host.start_process()
+    assert "may have lost writes" in open_refused_export(host, export)
+
+
 def test_host_fence_after_the_crash_forbids_the_resumption(cluster):
     host, disk = cluster.hosts[0], cluster.create_disk()
     token = attach_disks(host, disk)

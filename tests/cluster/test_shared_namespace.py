@@ -112,13 +112,23 @@ def test_each_list_has_each_moving_disk_once(cluster):
         removal.result()
 
 
-def test_stale_client_is_refused_for_a_new_disk_of_its_name_in_another_pair(cluster):
-    """Only the summary in pair 1 lists this process, and that pair answers last."""
+@pytest.mark.parametrize("fault", ["deleted", "older_copy", "older_content"])
+def test_stale_client_is_refused_for_a_new_disk_of_its_name_in_another_pair(cluster, fault):
+    """K916. Only the summary in pair 1 lists this process, and that pair answers last."""
     host = cluster.hosts[1]
+    directory = cluster.get_runtime_directory(host)
+    old_directory = cluster.scratch_directory / "old-runtime"
+    run_qemu_io(host, "vm", "read 0 4k")
+    host.stop_process()
+    shutil.copytree(directory, old_directory)
+    host.start_process()
     handle = connect_handle(host, "vm")
     handle.pwrite(b"\2" * 4096, 0)
     host.kill_process()
-    shutil.rmtree(cluster.get_runtime_directory(host))
+    if fault != "older_content":
+        shutil.rmtree(directory)
+    if fault != "deleted":
+        shutil.copytree(old_directory, directory, dirs_exist_ok=True)
     cluster.run_cli("host", "fence", host.name)
     cluster.run_cli("disk", "delete", "vm")
     create_disk(cluster, "vm", pair=0, pattern=3)

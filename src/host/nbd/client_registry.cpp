@@ -58,6 +58,7 @@ Result<std::unique_ptr<ClientRegistry>> ClientRegistry::open_registry(const Node
   } else {
     return forward_error(snapshot);
   }
+  registry->check_file_version();
   registry->suspend_crashed_attachments();
   registry->mark_open_clients_stale();
   registry->remove_exited_clients();
@@ -96,6 +97,19 @@ void ClientRegistry::load_snapshot(RegistrySnapshot snapshot) {
       record.mark_stale();
     }
   }
+}
+
+// P7: until this pair's evidence arrives, the opens in the other pairs rely on the file.
+void ClientRegistry::check_file_version() {
+  Result<MappedVersions> mapping = MappedVersions::map_versions(context_);
+  if (!mapping) {
+    log_warning("the client registry has no version: {}", mapping.error().message);
+    return;
+  }
+  const RuntimeVersions& versions = versions_.emplace(std::move(*mapping)).get_versions();
+  const RegistryRevision last_revision{HostEpoch(versions.registry_epoch),
+                                       versions.registry_sequence};
+  is_file_current_ = file_status_ && revision_ != RegistryRevision{} && revision_ == last_revision;
 }
 
 // The file need not show a handover or a first write. The header decides on the former.
@@ -184,6 +198,10 @@ void ClientRegistry::save_file() {
     return;
   }
   ++revision_.sequence;
+  if (versions_) {
+    versions_->get_versions().registry_epoch = to_integer(revision_.epoch);
+    versions_->get_versions().registry_sequence = revision_.sequence;
+  }
   write_file();
 }
 

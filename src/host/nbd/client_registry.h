@@ -21,6 +21,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/runtime_versions.h"
 #include "host/nbd/registry_file.h"
 #include "runtime/file/region_reader.h"
 #include "runtime/loop/task.h"
@@ -62,8 +63,8 @@ class ClientRegistry {
                                  Callback<Callback<Status>> probe_disk) const;
   // Whether `client` may have used an earlier host process, whose file no evidence has verified.
   bool may_lack_record(const ProcessIdentity& client) const;
-  // Whether this process has found no valid file, and no evidence has replaced it yet.
-  bool is_file_lost() const { return !file_status_; }
+  // Whether this process has found no valid file, or not the one that was written last.
+  bool is_file_lost() const { return !is_file_current_; }
   // Whether check_client() would accept `client` after a disk `name` has moved here with it.
   bool accepts_moved_client(const ProcessIdentity& client, const std::string& name) const;
   // `registry` is this host's for another pair, from which a disk or its name may have come.
@@ -193,6 +194,7 @@ class ClientRegistry {
   // Whether `client` may still try to reconnect to a disk of this pair with that name.
   bool may_reconnect_by_name(const ProcessIdentity& client, uint32_t name_checksum) const;
   void load_snapshot(RegistrySnapshot snapshot);
+  void check_file_version();
   void suspend_crashed_attachments();
   void write_file();
   // Returns the processes of which the registry may lack a record.
@@ -206,6 +208,8 @@ class ClientRegistry {
   RegionReader read_region_ = nullptr;
   std::vector<const ClientRegistry*> other_pairs_;
   Status file_status_;  // The result of reading the file, until evidence is applied.
+  bool is_file_current_ = false;
+  std::optional<MappedVersions> versions_;  // Empty if they could not be mapped.
   std::optional<Status> evidence_status_;
   RegistryRevision revision_;
   ProcessSet untrusted_processes_;

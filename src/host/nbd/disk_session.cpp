@@ -208,9 +208,9 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
   co_return status;
 }
 
-// P7: if the runtime directory is lost, only the summary in another pair lists the clients that
-// have lost writes there, to this disk or to an earlier one of its name. The host joins its own
-// former pairs at its start, and the reference makes it join those of the disk.
+// P7: if the runtime directory is lost or outdated, only the summary in another pair lists the
+// clients that have lost writes there, to this disk or to an earlier one of its name. The host
+// joins its own former pairs at its start, and the reference makes it join those of the disk.
 Task<> DiskSession::wait_for_former_pairs(PairRouter& router) {
   for (uint32_t index = 0; index < max_pair_count; ++index) {
     const auto pair_index = static_cast<PairIndex>(index);

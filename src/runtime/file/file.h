@@ -107,4 +107,6 @@ class VolatileRegion {
   virtual MutableByteView get_bytes() = 0;
 };
 
+inline constexpr size_t kernel_region_size = 64;  // See Runtime::map_kernel_region().
+
 }  // namespace fencevol

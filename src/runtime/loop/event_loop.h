@@ -131,6 +131,10 @@ class Runtime {
   // Maps the region at `path`, creating it and its parent directories if necessary.
   virtual Result<std::unique_ptr<VolatileRegion>> map_volatile_region(const std::string& path,
                                                                       size_t size) = 0;
+  // Maps the region that belongs to the existing `directory`, but is no file, so that it cannot be
+  // copied or restored. It starts as kernel_region_size zeros.
+  virtual Result<std::unique_ptr<VolatileRegion>> map_kernel_region(
+      const std::string& directory) = 0;
   virtual bool is_process_alive(const ProcessIdentity& process) const = 0;
   virtual ProcessIdentity get_process_identity() const = 0;
   // Comes from the kernel, so it changes only with a reboot.

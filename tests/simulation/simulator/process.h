@@ -26,6 +26,9 @@ class SimulatedProcess final : public Runtime {
   // A simulated file is like a block device of unknown identity, and so has no hard links.
   Status link_file(const std::string& path, const std::string& new_path) override;
   Result<FileAttributes> inspect_file(const std::string& path) const override;
+  Result<std::unique_ptr<VolatileRegion>> map_kernel_region(const std::string& directory) override {
+    return map_volatile_region("kernel:" + directory, kernel_region_size);
+  }
   Result<std::unique_ptr<VolatileRegion>> map_volatile_region(const std::string& path,
                                                               size_t size) override;
   bool is_process_alive(const ProcessIdentity& process) const override;

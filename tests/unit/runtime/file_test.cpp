@@ -2,6 +2,8 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <filesystem>
+
 #include "unit/runtime/system_fixture.h"
 
 namespace fencevol {
@@ -182,6 +184,25 @@ TEST_F(FileTest, VolatileRegionPersistsUntilAReboot) {
   content[0] = '?';  // The first character of the boot id.
   ASSERT_TRUE(write_text_file(region_path, content));
   EXPECT_EQ(runtime->map_volatile_region(region_path, 100).value()->get_bytes()[99], 0);
+}
+
+TEST_F(FileTest, KernelRegionPersistsUntilItsDirectoryIsReplaced) {
+  const std::string directory = get_path("run");
+  const auto exchange_byte = [this](const std::string& path, uint8_t value) {
+    return std::exchange(runtime->map_kernel_region(path).value()->get_bytes().back(), value);
+  };
+  EXPECT_FALSE(runtime->map_kernel_region(directory));
+  ASSERT_TRUE(create_directories(directory + "/pair-1"));
+  EXPECT_EQ(exchange_byte(directory, 1), 0);
+  EXPECT_EQ(exchange_byte(directory + "/pair-1", 2), 0);
+  EXPECT_EQ(exchange_byte(directory, 1), 1);
+
+  // The scan for the new directory removes the segments of the old ones.
+  std::filesystem::rename(directory, directory + ".old");
+  ASSERT_TRUE(create_directories(directory));
+  EXPECT_EQ(exchange_byte(directory, 3), 0);
+  std::filesystem::rename(directory + ".old", directory);
+  EXPECT_EQ(exchange_byte(directory, 4), 0);
 }
 
 }  // namespace

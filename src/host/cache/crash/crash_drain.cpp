@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/counters.h"
+#include "cluster/runtime_versions.h"
 #include "host/cache/crash/shard_drain.h"
 
 namespace fencevol {
@@ -17,10 +18,32 @@ using crash_log::ShardDrain;
 using crash_log::ShardRecord;
 using crash_log::State;
 
+// P7: the whole log of an earlier instant is consistent, but lacks the later writes.
+Status check_log_version(const NodeContext& context, const MappedFile& file,
+                         uint64_t checksum_sum) {
+  if (crash_log::get_trailer(file).has_runtime_versions == 0) {
+    return {};
+  }
+  return MappedVersions::map_versions(context).and_then(
+      [&](const MappedVersions& mapping) -> Status {
+        const RuntimeVersions& versions = mapping.get_versions();
+        if (versions.log_id != crash_log::get_head(file).log_id) {
+          return make_error(ErrorCode::corruption,
+                            "its log is outdated, or its System V shared memory has been removed");
+        }
+        if (checksum_sum != versions.checksum_sum && checksum_sum != versions.next_checksum_sum) {
+          return make_error(ErrorCode::corruption,
+                            "its log has been overwritten with older content");
+        }
+        return {};
+      });
+}
+
 // Returns the published entries of each shard. They point into `chunks`.
 Result<std::vector<std::vector<LoggedBlock>>> read_chunks(const NodeContext& context,
-                                                          const Head& head,
+                                                          const MappedFile& file,
                                                           std::vector<Chunk>& chunks) {
+  const Head& head = crash_log::get_head(file);
   std::vector<std::vector<LoggedBlock>> blocks(head.shard_count);
   uint64_t checksum_sum = 0;
   for (uint32_t index = 0; index < head.chunk_count; ++index) {
@@ -49,7 +72,7 @@ Result<std::vector<std::vector<LoggedBlock>>> read_chunks(const NodeContext& con
   if (checksum_sum != head.checksum_sum && checksum_sum != head.next_checksum_sum) {
     return make_error(ErrorCode::corruption, "its chunks and its head are of different times");
   }
-  return blocks;
+  return check_log_version(context, file, checksum_sum).map([&] { return std::move(blocks); });
 }
 
 // Returns the number of entries.
@@ -57,7 +80,7 @@ Task<Result<size_t>> commit_entries(const NodeContext& context, const MappedFile
                                     const ViewPointer& view) {
   Head& head = crash_log::get_head(file);
   std::vector<Chunk> chunks;
-  auto blocks = read_chunks(context, head, chunks);
+  auto blocks = read_chunks(context, file, chunks);
   if (!blocks) {
     co_return forward_error(blocks);
   }

@@ -41,13 +41,23 @@ CrashLog::CrashLog(const NodeContext& context, HostIdentity identity, size_t sha
     abandon_log(file.error());
     return;
   }
+  Result<MappedVersions> versions = MappedVersions::map_versions(context);
+  if (!versions) {
+    abandon_log(versions.error());
+    return;
+  }
   head_ = std::move(*file);
+  versions_ = std::move(*versions);
   get_head(*head_) = {.magic = crash_log::head_magic,
                       .file_id = head_->id,
                       .log_id = context.loop.get_random(),
                       .cluster_id = context.cluster.cluster_id,
                       .identity = identity,
                       .shard_count = shard_count};
+  crash_log::get_trailer(*head_).has_runtime_versions = 1;
+  RuntimeVersions& current = versions_->get_versions();
+  store_in_order(current.log_id, get_head(*head_).log_id);
+  current.checksum_sum = current.next_checksum_sum = 0;
   store_in_order(get_head(*head_).state, State::inactive);
 }
 
@@ -60,6 +70,7 @@ void CrashLog::activate() {
 
 void CrashLog::discard() {
   if (head_) {
+    store_in_order(versions_->get_versions().log_id, 0);
     crash_log::remove_log(context_, *head_);
   }
   is_active_ = false;
@@ -186,9 +197,12 @@ void CrashLog::store_serial(crash_log::Entry& entry, uint64_t serial) {
   crash_log::Head& head = get_head(*head_);
   const uint64_t sum =
       serial != 0 ? head.checksum_sum + entry.checksum : head.checksum_sum - entry.checksum;
+  RuntimeVersions& versions = versions_->get_versions();
+  store_in_order(versions.next_checksum_sum, sum);
   store_in_order(head.next_checksum_sum, sum);
   store_in_order(entry.serial, serial);
   store_in_order(head.checksum_sum, sum);
+  store_in_order(versions.checksum_sum, sum);
 }
 
 bool CrashLog::add_chunk() {

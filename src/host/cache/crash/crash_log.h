@@ -7,6 +7,7 @@
 
 #include <deque>
 
+#include "cluster/runtime_versions.h"
 #include "host/cache/block_cache.h"
 #include "host/cache/crash/crash_log_format.h"
 
@@ -70,6 +71,7 @@ class CrashLog {
 
   NodeContext context_;
   std::optional<crash_log::MappedFile> head_;  // Empty once the log is discarded.
+  std::optional<MappedVersions> versions_;     // Present with `head_`.
   bool is_active_ = false;
   uint64_t last_serial_ = 0;
   std::vector<Chunk> chunks_;

@@ -39,7 +39,7 @@ Result<Chunk> Chunk::map_chunk(const NodeContext& context, uint32_t index) {
 
 Result<MappedFile> map_head(const NodeContext& context, size_t shard_count) {
   return map_file(context, get_path(context, "head"),
-                  sizeof(Head) + shard_count * sizeof(ShardRecord));
+                  sizeof(Head) + shard_count * sizeof(ShardRecord) + sizeof(Trailer));
 }
 
 void remove_chunks(const NodeContext& context, uint32_t begin, uint32_t end) {

@@ -24,7 +24,7 @@ enum class State : uint64_t {
   drained,
 };
 
-// A ShardRecord for each shard follows it.
+// A ShardRecord for each shard follows it, and then a Trailer.
 struct Head {
   uint64_t magic = 0;
   State state{};
@@ -47,6 +47,11 @@ struct ShardRecord {
   ShardEpoch epoch{};           // Of the last session, stored before its reclaim is sent.
   uint64_t address_length = 0;  // Only release 0.3.0 reads the primary's address.
   std::array<char, 288> address{};
+};
+
+// Release 0.3.0 neither writes nor reads it.
+struct Trailer {
+  uint64_t has_runtime_versions = 0;
 };
 
 enum class EntryKind : uint16_t {
@@ -111,6 +116,10 @@ inline Head& get_head(const MappedFile& file) {
 
 inline ShardRecord& get_shard_record(const MappedFile& file, size_t shard) {
   return reinterpret_cast<ShardRecord*>(&get_head(file) + 1)[shard];
+}
+
+inline Trailer& get_trailer(const MappedFile& file) {
+  return reinterpret_cast<Trailer&>(get_shard_record(file, get_head(file).shard_count));
 }
 
 // A process that dies finds this store after all earlier ones, and before all later ones.
