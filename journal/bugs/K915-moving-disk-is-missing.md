@@ -8,4 +8,4 @@ Found by a model tester. During `pair remove`, 2 of 100 lists lacked a disk. A c
 
 **Tests.** `test_each_list_has_each_moving_disk_once`, and the tests of `NameSearch` with moves.
 
-**Cost.** With several pairs, a list takes one more lock and round trip, and a move deletes its source only between the lists' scans. `NBD_OPT_LIST` has no barrier, but lists unfinished copies and each name once. It omits a disk only if a whole move passes between the scans of two pairs (K1142).
+**Cost.** With several pairs, a list takes one more lock and round trip, and a move deletes its source only between the lists' scans. `NBD_OPT_LIST` has [another rule](K1142-export-list-misses-a-moving-disk.md).

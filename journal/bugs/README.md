@@ -470,6 +470,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1012](K1012-exclusive-size-and-lost-blocks.md): `check` does not list a lost data block, and `EXCLUSIVE` is too small after a rollback
 - [K1013](K1013-stopped-memory-holder.md): A stopped `memory-holder` outlives its cluster
 - [K1141](K1141-settlement-deletes-the-only-current-copy.md): A settlement deletes the source beside an earlier disk of its name
+- [K1142](K1142-export-list-misses-a-moving-disk.md): `NBD_OPT_LIST` omits a moving disk
 - [K1140](K1140-interrupted-repair-frees-a-template.md): A repair repeats entries, and can free a deleted template
 - [K1311](K1311-restore-after-zero-lost.md): `attach --after` accepts a disk that `--zero-lost` has changed
 - [K1312](K1312-all-layered-entries-lost.md): After the loss of all layered entries, a recovered disk reads zeros

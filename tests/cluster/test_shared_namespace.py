@@ -107,8 +107,7 @@ def test_each_list_has_each_moving_disk_once(cluster):
         removal = executor.submit(cluster.run_cli, "pair", "remove", 1, "--to", 0)
         while not removal.done():
             assert list_names(cluster) == list_names(cluster, "--usage") == ["vm", *names]
-            exports = list_export_names(cluster.hosts[1])
-            assert len(set(exports)) == len(exports)
+            assert sorted(list_export_names(cluster.hosts[1])) == ["vm", *names]
         removal.result()
 
 

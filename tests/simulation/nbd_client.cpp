@@ -39,6 +39,7 @@ void NbdClient::open_export(const std::string& socket_path, std::string export_n
                             bool use_structured_replies, Callback<NbdReply> done) {
   FENCEVOL_CHECK(state_ == State::closed);
   attachment_request_.clear();
+  is_listing_ = false;
   export_name_ = std::move(export_name);
   use_structured_replies_ = use_structured_replies;
   requests_[handshake_cookie] = {.done = std::move(done)};
@@ -51,6 +52,11 @@ void NbdClient::send_attachment_request(const std::string& socket_path, Bytes re
                                         Callback<NbdReply> done) {
   open_export(socket_path, "", /*use_structured_replies=*/false, std::move(done));
   attachment_request_ = std::move(request);
+}
+
+void NbdClient::list_exports(const std::string& socket_path, Callback<NbdReply> done) {
+  open_export(socket_path, "", /*use_structured_replies=*/false, std::move(done));
+  is_listing_ = true;
 }
 
 void NbdClient::send_request(nbd::RequestHeader header, ByteView payload, Callback<NbdReply> done) {
@@ -112,6 +118,10 @@ size_t NbdClient::parse_greeting(ByteView data) {
     send_bytes(nbd::encode_option(nbd::option_attachments, attachment_request_));
     return sizeof(nbd::Greeting);
   }
+  if (is_listing_) {
+    send_bytes(nbd::encode_option(nbd::option_list));
+    return sizeof(nbd::Greeting);
+  }
   if (use_structured_replies_) {
     send_bytes(nbd::encode_option(nbd::option_structured_reply));
   }
@@ -139,6 +149,14 @@ size_t NbdClient::parse_option_reply(ByteView data) {
       reply.outcome = header.type == nbd::reply_ack ? Outcome::success : Outcome::failure;
       complete_request(handshake_cookie);
     }
+  } else if (header.type == nbd::reply_server) {
+    Bytes& names = get_request(handshake_cookie).reply.data;
+    names.insert(names.end(), payload.begin() + sizeof(nbd::Big32), payload.end());
+    names.push_back('\n');
+  } else if (header.option == nbd::option_list) {
+    get_request(handshake_cookie).reply.outcome =
+        header.type == nbd::reply_ack ? Outcome::success : Outcome::failure;
+    complete_request(handshake_cookie);
   } else if (header.option == nbd::option_go) {
     open_message_.assign(payload.begin(), payload.end());
     Outcome& outcome = get_request(handshake_cookie).reply.outcome;

@@ -28,6 +28,8 @@ class NbdClient final : private StreamHandler {
   // Instead of open_export(). The reply's data is an encoded AttachmentReply.
   void send_attachment_request(const std::string& socket_path, Bytes request,
                                Callback<NbdReply> done);
+  // The same for NBD_OPT_LIST. The reply's data has a line for each name.
+  void list_exports(const std::string& socket_path, Callback<NbdReply> done);
   // Requires is_open(). Assigns the cookie.
   void send_request(nbd::RequestHeader header, ByteView payload, Callback<NbdReply> done);
   // Closes the socket without a word. Outstanding requests complete as unanswered.
@@ -68,6 +70,7 @@ class NbdClient final : private StreamHandler {
   State state_ = State::closed;
   std::string export_name_;
   Bytes attachment_request_;
+  bool is_listing_ = false;
   uint64_t export_size_ = 0;
   std::string open_message_;  // The payload of the last reply to NBD_OPT_GO.
   bool use_structured_replies_ = false;

@@ -113,6 +113,10 @@ class DiskManagerImpl final : public DiskManager {
     start_request(list_disks(std::move(cancellation)), std::move(done));
   }
 
+  void scan_disks(Callback<Result<DiskScan>> done) override {
+    start_request(scan_disks(), std::move(done));
+  }
+
   void find_disk(std::string name, Callback<Result<DiskInfo>> done) override {
     start_request(find_disk(std::move(name)), std::move(done));
   }
@@ -377,6 +381,17 @@ class DiskManagerImpl final : public DiskManager {
     std::sort(disks.begin(), disks.end(),
               [](const DiskInfo& left, const DiskInfo& right) { return left.name < right.name; });
     co_return disks;
+  }
+
+  Task<Result<DiskScan>> scan_disks() {
+    Result<std::vector<uint64_t>> versions = co_await inspection_.catalog.read_bucket_versions();
+    if (!versions) {
+      co_return forward_error(versions);
+    }
+    Result<std::vector<DiskInfo>> disks = co_await list_disks(Cancellation{});
+    co_return disks.map([&](std::vector<DiskInfo>& list) {
+      return DiskScan{std::move(*versions), std::move(list)};
+    });
   }
 
   Task<Result<DiskCheckReport>> run_check(Cancellation cancellation) {

@@ -44,6 +44,11 @@ struct DiskInfo {
   PairMask former_pairs;          // As in DiskHeader. Known only to a handle.
 };
 
+struct DiskScan {
+  std::vector<uint64_t> bucket_versions;  // Each NameEntry::bucket_version, from before `disks`.
+  std::vector<DiskInfo> disks;            // As DiskManager::list_disks().
+};
+
 // `single_writer`: one client at a time can write, on all hosts together.
 enum class DiskPolicy : uint8_t { shared, single_writer };
 
@@ -308,6 +313,7 @@ class DiskManager {
   // This and list_disk_usage() scan as Catalog::list_entries_with_other_pairs() does.
   virtual void list_disks(Callback<Result<std::vector<DiskInfo>>> done,
                           Cancellation cancellation = {}) = 0;
+  virtual void scan_disks(Callback<Result<DiskScan>> done) = 0;
   // This, describe_disk() and the opens also take a snapshot's name.
   virtual void find_disk(std::string name, Callback<Result<DiskInfo>> done) = 0;
   // I24: with `is_passive`, its wait for a lock gets no host fenced.

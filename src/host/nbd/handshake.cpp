@@ -437,10 +437,10 @@ Task<> Handshake::list_exports() {
 }
 
 Task<> Handshake::send_export_names(DiskList disks, std::span<const DiskList> sent_lists) {
-  for (const DiskInfo& disk : *disks) {
+  for (const DiskInfo& disk : disks->disks) {
     // A moving disk is in the lists of two pairs, and either can be the only one.
     const auto has_name = [&disk](const DiskList& list) {
-      return std::ranges::binary_search(*list, disk.name, {}, &DiskInfo::name);
+      return std::ranges::binary_search(list->disks, disk.name, {}, &DiskInfo::name);
     };
     if (std::ranges::any_of(sent_lists, has_name)) {
       continue;

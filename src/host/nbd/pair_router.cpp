@@ -1,5 +1,7 @@
 #include "host/nbd/pair_router.h"
 
+#include <numeric>
+
 #include "base/check.h"
 
 namespace fencevol::nbd {
@@ -226,7 +228,34 @@ Task<PairRouter::SearchResult> PairRouter::wait_for_other_candidates(
   }
 }
 
+// A disk that moves between the scans of two pairs is in neither. A round of scans has the names of
+// one instant in each bucket that is unchanged in all pairs until the next round.
 Task<Result<std::vector<DiskList>>> PairRouter::list_disks() {
+  Result<std::vector<DiskList>> round = co_await scan_pairs();
+  if (!round || round->size() == 1) {
+    co_return round;
+  }
+  std::vector<size_t> pending_buckets(round->front()->bucket_versions.size());
+  std::iota(pending_buckets.begin(), pending_buckets.end(), 0);
+  std::vector<DiskList> lists;
+  while (!pending_buckets.empty()) {
+    Result<std::vector<DiskList>> next_round = co_await scan_pairs();
+    if (!next_round) {
+      co_return next_round;
+    }
+    const auto is_unchanged = [&](size_t bucket) {
+      const auto get_version = [=](const DiskList& list) { return list->bucket_versions[bucket]; };
+      return std::ranges::equal(*round, *next_round, {}, get_version, get_version);
+    };
+    if (std::erase_if(pending_buckets, is_unchanged) != 0) {
+      lists.insert(lists.end(), round->begin(), round->end());
+    }
+    round = std::move(next_round);
+  }
+  co_return lists;
+}
+
+Task<Result<std::vector<DiskList>>> PairRouter::scan_pairs() {
   std::vector<Result<DiskList>> results;
   while (results.size() < pairs_.size()) {
     const std::vector<PairReference> pairs = acquire_all_pairs();

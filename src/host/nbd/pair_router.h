@@ -67,7 +67,7 @@ class PairRouter {
     return pairs_.size() > 1 &&
            (error.code == ErrorCode::busy || error.code == ErrorCode::not_found);
   }
-  // Returns the disks of every pair, indexed by PairIndex.
+  // Returns lists that together have each disk that exists throughout the call, even if it moves.
   Task<Result<std::vector<DiskList>>> list_disks();
 
  private:
@@ -95,6 +95,8 @@ class PairRouter {
   }
   Task<std::vector<PairIndex>> find_candidates(std::string name);
   Task<SearchResult> wait_for_other_candidates(std::string name, std::vector<PairIndex> candidates);
+  // Returns the disks of every pair, indexed by PairIndex.
+  Task<Result<std::vector<DiskList>>> scan_pairs();
   Task<Status> wait_for_second_pair();
   std::vector<PairReference> acquire_all_pairs() const;
 

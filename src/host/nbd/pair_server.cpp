@@ -191,10 +191,10 @@ void PairServer::start_scan() {
   const auto scan = std::exchange(next_scan_, std::make_shared<Query<DiskList>>());
   scan->epoch_count = ended_epoch_count_;
   is_scanning_ = true;
-  disks_->list_disks([this, scan](Result<std::vector<DiskInfo>> disks) {
+  disks_->scan_disks([this, scan](Result<DiskScan> disks) {
     is_scanning_ = false;
-    scan->result = disks.map([](std::vector<DiskInfo>& list) {
-      return std::make_shared<const std::vector<DiskInfo>>(std::move(list));
+    scan->result = disks.map([](DiskScan& list) {
+      return std::make_shared<const DiskScan>(std::move(list));
     });
     changes_.notify_waiters();
   });

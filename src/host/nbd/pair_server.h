@@ -18,7 +18,7 @@ class PairServer;
 // While one exists, the host joins the pair or stays in it.
 using PairReference = std::shared_ptr<PairServer>;
 // Sorted by name.
-using DiskList = std::shared_ptr<const std::vector<DiskInfo>>;
+using DiskList = std::shared_ptr<const DiskScan>;
 
 class PairObserver {
  public:

@@ -148,9 +148,9 @@ Task<Status> NameFilterWriter::rebuild_filter() {
   if (Status status = co_await wait_for_name_changes(); !status) {
     co_return status;
   }
-  rebuild.name_count = (*disks)->size();
+  rebuild.name_count = (*disks)->disks.size();
   if (rebuild.name_count <= max_name_hash_count) {
-    std::ranges::transform(**disks, std::back_inserter(rebuild.hashes), compute_name_hash,
+    std::ranges::transform((*disks)->disks, std::back_inserter(rebuild.hashes), compute_name_hash,
                            &DiskInfo::name);
   }
   const NameFilterRequest request{context_.cluster.cluster_id, std::move(rebuild)};

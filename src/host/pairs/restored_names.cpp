@@ -46,14 +46,14 @@ std::string make_labelled_name(std::string_view name, std::string_view label, Pa
 }
 
 Task<Status> rename_restored_duplicates(PairTable& pairs, PairIndex index, nbd::DiskList disks) {
-  if (disks->empty()) {
+  if (disks->disks.empty()) {
     co_return {};
   }
   std::vector<std::string> names;
-  std::ranges::transform(*disks, std::back_inserter(names), &DiskInfo::name);
+  std::ranges::transform(disks->disks, std::back_inserter(names), &DiskInfo::name);
   const auto candidates = co_await pairs.get_name_lookup().find_candidates(names);
   co_return co_await for_each_index(names.size(), search_concurrency, [&](uint64_t position) {
-    return rename_duplicate(pairs, index, (*disks)[position], candidates[position]);
+    return rename_duplicate(pairs, index, disks->disks[position], candidates[position]);
   });
 }
 

@@ -1,5 +1,6 @@
 // Claims, searches and lists of names beside concurrent creations, moves and rollbacks.
 #include "monitor/monitor_admin.h"
+#include "simulation/nbd_client.h"
 #include "simulation/tests/pair_scenario.h"
 
 namespace fencevol {
@@ -106,6 +107,25 @@ TEST_F(NameSearch, ADiskThatMovesDuringEachOfTwoSearchesIsFound) {
   move_disk(0);
   set_links_cut(1, 1, false);
   EXPECT_EQ(wait_for_result(pair), PairIndex{0});
+}
+
+// K1142. The cut delays the scan of the source in the first round, and then in the second.
+TEST_F(NameSearch, TheExportListHasADiskThatMovesBetweenTheScansOfTwoPairs) {
+  const NodeConfig& host = cluster.get_config().hosts[1];
+  SimulatedProcess& process = cluster.get_node(Role::host, 1).machine.start_process("nbdinfo");
+  auto& client = process.create_object<NbdClient>(process.get_main_loop(), [] {});
+  const auto reply = std::make_shared<std::optional<NbdReply>>();
+  set_links_cut(1, 0, true);
+  client.list_exports(host.nbd_socket, [reply](NbdReply value) { *reply = value; });
+  simulator.run_for(100ms);
+  move_disk(1);
+  set_links_cut(1, 1, true);
+  set_links_cut(1, 0, false);
+  simulator.run_for(150ms);
+  move_disk(0);
+  set_links_cut(1, 1, false);
+  const Bytes names = wait_for_result(reply).data;
+  EXPECT_EQ(std::string(names.begin(), names.end()), "vm\n");
 }
 
 TEST_F(NameSearch, CommandsThatWaitBehindAMoveFollowTheDisk) {

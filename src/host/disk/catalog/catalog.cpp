@@ -109,15 +109,27 @@ Task<Result<NameEntry>> Catalog::read_name_entry(std::string name) {
     const Result<CatalogEntry> snapshot = co_await find_export(name);
     absence.is_snapshot = snapshot && snapshot->is_snapshot();
   }
-  for (BlockIndex block = get_first_catalog_block(get_bucket(name));;
-       block += catalog_bucket_count) {
+  const Status status = co_await add_page_versions(get_bucket(name), absence.bucket_version);
+  co_return status.map([&] { return absence; });
+}
+
+Task<Result<std::vector<uint64_t>>> Catalog::read_bucket_versions() {
+  std::vector<uint64_t> versions(catalog_bucket_count);
+  const Status status = co_await for_each_index(
+      catalog_bucket_count, scan_concurrency,
+      [this, &versions](uint64_t bucket) { return add_page_versions(bucket, versions[bucket]); });
+  co_return status.map([&] { return std::move(versions); });
+}
+
+Task<Status> Catalog::add_page_versions(uint32_t bucket, uint64_t& sum) {
+  for (BlockIndex block = get_first_catalog_block(bucket);; block += catalog_bucket_count) {
     const auto page = co_await store_.pin_value<CatalogPage>(block, LockMode::shared);
     if (!page) {
       co_return forward_error(page);
     }
-    absence.bucket_version += get_block_version(page->pin.get_bytes());
+    sum += get_block_version(page->pin.get_bytes());
     if (!page->value.has_next_page) {
-      co_return absence;
+      co_return {};
     }
   }
 }

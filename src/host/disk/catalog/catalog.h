@@ -65,6 +65,8 @@ class Catalog {
   Task<Result<LayerChain>> read_chain(CatalogEntry entry);
   // Returns the snapshots of the disk, from the oldest. Includes pending ones.
   Task<Result<std::vector<CatalogEntry>>> list_snapshots(uint64_t disk_id);
+  // Returns each NameEntry::bucket_version.
+  Task<Result<std::vector<uint64_t>>> read_bucket_versions();
   // Includes deleted entries and snapshots.
   Task<Result<std::vector<CatalogEntry>>> list_entries();
   // The same for one of the lists of all pairs. The caller's answer to the probe confirms that all
@@ -117,6 +119,7 @@ class Catalog {
 
   // Searches for the entry with `name` and `disk_id`, or without an id for the owner of `name`.
   Task<Result<Location>> locate_entry(std::string name, std::optional<uint64_t> disk_id);
+  Task<Status> add_page_versions(uint32_t bucket, uint64_t& sum);
   // The result has no locks.
   Task<Result<LayerChain>> list_layers(CatalogEntry top_entry);
   Task<Result<CatalogEntry>> read_entry_copy(uint64_t disk_id);
