@@ -504,3 +504,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1370](K1370-clean-stop-used-a-freed-handle.md): A host crashes during its clean stop if a client has a waiting write and an unsent read
 - [K830](K830-blank-joiner-stalls-all-writes.md): The resync of a blank drive stalled all writes
 - [K1430](K1430-paused-joiner-slows-all-writers.md): A pause of a joiner gave every writer the lowest rate
+- [K1350](K1350-crash-during-a-detach.md): A crash during `detach --migrated` or `--saved` defeats its repetition

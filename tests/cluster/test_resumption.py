@@ -238,6 +238,37 @@ def test_crash_during_an_unplug_costs_a_token_no_other_disk(two_pairs):
     run_qemu_io(host, f"/{token}/{root_disk}", "write 0 4k")
 
 
+@pytest.mark.parametrize("reason", ["--migrated", "--saved"])
+def test_detach_can_be_repeated_after_a_crash(unstarted_cluster, reason):
+    """K1350: one disk is detached, and the other waits for the commit of its write."""
+    cluster = unstarted_cluster
+    settings = ["target_timeout=60s", "host.dirty_timeout=1h"]
+    cluster.start_cluster(pair_count=2, store_size="128M", settings=settings)
+    (host, other_host), disks = cluster.hosts, create_disks(cluster, "vm", [0, 1])
+    token = attach_disks(host, *disks)
+    if reason == "--migrated":
+        next_token = attach_disks(other_host, "--from", token, *disks)
+    handle = connect_handle(host, f"/{token}/{disks[1]}")
+    handle.pwrite(b"\2" * 4096, 0, nbd.CMD_FLAG_FUA)
+    handle.pwrite(DATA, 0)
+    for target in cluster.targets[2:]:
+        target.pause_process()
+    try:
+        run_refused(host, "detach", reason, "--timeout", "1s", token)
+        wait_until(lambda: get_states(host, token) == {disks[1]: "stale"}, "one is detached")
+        host.kill_process()
+    finally:
+        for target in cluster.targets[2:]:
+            target.resume_process()
+    host.start_process()
+    assert "its detach has begun" in open_refused_export(host, f"/{token}/{disks[1]}")
+    run_on_host(host, "detach", reason, token)
+    if reason == "--saved":
+        next_token = attach_disks(other_host, "--after", token, *disks)
+    assert get_states(other_host, next_token) == dict.fromkeys(disks, "owner")
+    run_qemu_io(other_host, f"/{next_token}/{disks[1]}", "read -P 1 0 4k", "write 0 4k")
+
+
 def test_forced_attach_and_a_snapshot_cost_a_token_no_other_disk(cluster):
     host, other_host = cluster.hosts
     forced_disk, disk = cluster.create_disk(), cluster.create_disk()

@@ -79,7 +79,8 @@ Task<> AttachmentService::run_move_decision(AttachmentKey key) {
   PairServer& other_pair = router_.get_pair(has_moved ? source : destination);
   while (!is_record_expected(key, other_pair.get_index())) {
     const PairReference reference = other_pair.acquire_reference();
-    if (co_await other_pair.get_attachments().detach_disk(key, DetachMode::undo)) {
+    if (co_await other_pair.get_attachments().detach_disk(key, DetachMode::undo,
+                                                          /*is_token_ending=*/false)) {
       break;
     }
     co_await sleep_for(context_.loop, retry_interval);

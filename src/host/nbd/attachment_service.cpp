@@ -152,6 +152,15 @@ Result<ClientToken> AttachmentService::create_token(const std::string& alias) {
   return token;
 }
 
+Status AttachmentService::check_not_ending(ClientToken token) const {
+  if (tokens_.at(token).is_ending()) {
+    return make_error(ErrorCode::stale,
+                      "token {} is stale: its detach has begun; repeat that command",
+                      format_client_token(token));
+  }
+  return {};
+}
+
 bool AttachmentService::has_attachment(const AttachmentKey& key) const {
   const auto token = tokens_.find(key.token);
   return token != tokens_.end() && token->second.disk_pairs.contains(key.disk_name);
@@ -179,6 +188,9 @@ Task<Result<AttachmentRoute>> AttachmentService::route_export(ExportName name) {
     co_return make_error(ErrorCode::not_found,
                          "token {0} has not attached disk '{1}'; run `fencevol attach --token {0}`",
                          format_client_token(*token), make_printable(key.disk_name));
+  }
+  if (const Status status = check_not_ending(*token); !status) {
+    co_return forward_error(status);
   }
   const uint64_t min_start_time = tokens_.at(*token).min_start_time;
   suspend_token(*token);
@@ -396,7 +408,8 @@ Task<bool> AttachmentService::has_moved_disk(Routes routes, Predicate is_cancell
 // Every disk has its claim and meets its precondition before any header changes.
 Task<Status> AttachmentService::attach_disks(ClientToken token, AttachRequest request,
                                              Predicate is_cancelled) {
-  Status status = validate_disk_names(token, request.disk_names);
+  Status status = check_not_ending(token).and_then(
+      [&] { return validate_disk_names(token, request.disk_names); });
   Routes routes;
   for (const std::string& name : request.disk_names) {
     routes.push_back({.key = {token, name}});
@@ -470,6 +483,10 @@ Task<Status> AttachmentService::detach_disks(ClientToken token, std::vector<std:
       keys.push_back({token, disk_name});
     }
   }
+  if (disk_names.empty() && reason != DetachReason::ended) {
+    tokens_.at(token).mark_ending();
+    save_tokens();
+  }
   // After a crash, a listed disk without a record would revoke the token's remaining disks.
   const bool saves_each_disk = disk_names.size() > 1;
   Task<Status> detachment = run_for_each(
@@ -517,7 +534,7 @@ Task<Status> AttachmentService::detach_disk(AttachmentKey key, DetachReason reas
   }
   Status status = co_await wait_for_attachment(route);
   if (status) {
-    status = co_await route.pair->get_attachments().detach_disk(key, mode);
+    status = co_await route.pair->get_attachments().detach_disk(key, mode, token.is_ending());
   }
   co_return status.map([&] {
     token.disk_pairs.erase(key.disk_name);

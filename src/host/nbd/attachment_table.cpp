@@ -280,9 +280,11 @@ Task<Status> AttachmentTable::hand_over_disk(AttachmentKey key) {
   return run_operation(std::move(key), &AttachmentTable::hand_over_entry);
 }
 
-Task<Status> AttachmentTable::detach_disk(AttachmentKey key, DetachMode mode) {
+Task<Status> AttachmentTable::detach_disk(AttachmentKey key, DetachMode mode,
+                                          bool is_token_ending) {
   if (const EntryPointer entry = find_entry(key)) {
     entry->detach_mode = mode;
+    entry->is_token_ending = is_token_ending;
   }
   Status status = co_await run_operation(key, &AttachmentTable::detach_entry);
   if (!status && status.error().code != ErrorCode::stale) {
@@ -307,7 +309,9 @@ Task<Status> AttachmentTable::open_disk(Entry& entry, std::function<bool()> is_c
   entry.attachment->set_stale_handler([this, weak_entry = std::weak_ptr(entries_.at(entry.key))] {
     if (const EntryPointer stale_entry = weak_entry.lock();
         stale_entry && stale_entry->is_confirmed && !stale_entry->is_removed) {
-      save_record(*stale_entry, ClientState::stale);
+      if (!stale_entry->is_token_ending) {
+        save_record(*stale_entry, ClientState::stale);
+      }
       spawn_task(close_when_stale(stale_entry));
     }
   });
@@ -322,6 +326,9 @@ Task<Status> AttachmentTable::close_when_stale(EntryPointer entry) {
 
 Task<Status> AttachmentTable::remove_entry(Entry& entry) {
   if (entry.attachment) {
+    if (entry.is_token_ending && entry.attachment->get_position().state == AttachmentState::stale) {
+      save_record(entry, ClientState::stale);
+    }
     co_await entry.attachment->close_attachment();
   }
   entry.is_removed = true;

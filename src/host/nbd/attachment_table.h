@@ -53,8 +53,8 @@ class AttachmentTable {
   Task<Status> commit_attach(AttachmentKey key);
   Task<Status> undo_attach(AttachmentKey key);
   Task<Status> hand_over_disk(AttachmentKey key);
-  // A stale attachment needs no epoch.
-  Task<Status> detach_disk(AttachmentKey key, DetachMode mode);
+  // A stale attachment needs no epoch. See SavedToken::is_ending().
+  Task<Status> detach_disk(AttachmentKey key, DetachMode mode, bool is_token_ending);
   // Fails if the committed attach has been lost since, or the host is stopping.
   Status check_attach(const AttachmentKey& key) const;
   // Requires that check_attach() has just succeeded.
@@ -114,7 +114,8 @@ class AttachmentTable {
     std::shared_ptr<Attachment> attachment;  // Null until the disk is open.
     bool is_confirmed = false;
     DetachMode detach_mode = DetachMode::undo;
-    bool is_locked = false;  // An operation is running.
+    bool is_token_ending = false;  // The record stays resumable until the header shows the detach.
+    bool is_locked = false;        // An operation is running.
     bool is_moving = false;
     bool is_removed = false;
     bool has_lost_lock = false;

@@ -193,9 +193,8 @@ void PairServer::start_scan() {
   is_scanning_ = true;
   disks_->scan_disks([this, scan](Result<DiskScan> disks) {
     is_scanning_ = false;
-    scan->result = disks.map([](DiskScan& list) {
-      return std::make_shared<const DiskScan>(std::move(list));
-    });
+    scan->result =
+        disks.map([](DiskScan& list) { return std::make_shared<const DiskScan>(std::move(list)); });
     changes_.notify_waiters();
   });
 }

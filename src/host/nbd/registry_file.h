@@ -64,6 +64,11 @@ struct RegistrySnapshot {
 };
 
 struct SavedToken {
+  // From the start of a detach of all its disks that records a migration or a save, also after a
+  // crash, the token admits no client. Its disks resume only for the repetition of that detach.
+  void mark_ending() { min_start_time = UINT64_MAX; }
+  bool is_ending() const { return min_start_time == UINT64_MAX; }
+
   std::string alias;
   // Exceeds the ProcessIdentity::start_time of every process that is older than the token.
   uint64_t min_start_time = 0;

@@ -36,7 +36,7 @@ void AttachmentService::update_suspended_tokens() {
 
 bool AttachmentService::try_decide_resumption(ClientToken token) {
   const auto saved = tokens_.find(token);
-  if (saved == tokens_.end() || saved->second.disk_pairs.size() <= 1) {
+  if (saved == tokens_.end() || saved->second.disk_pairs.size() <= 1 || saved->second.is_ending()) {
     return true;
   }
   std::vector<std::pair<AttachmentKey, AttachmentTable*>> attachments;

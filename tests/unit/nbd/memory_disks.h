@@ -52,9 +52,11 @@ class MemoryDiskManager final : public DiskManager {
 
   void list_disks(Callback<Result<std::vector<DiskInfo>>> done, Cancellation cancellation) override;
   void scan_disks(Callback<Result<DiskScan>> done) override {
-    list_disks([done = std::move(done)](const Result<std::vector<DiskInfo>>& disks) mutable {
-      done(DiskScan{.disks = *disks});
-    }, {});
+    list_disks(
+        [done = std::move(done)](const Result<std::vector<DiskInfo>>& disks) mutable {
+          done(DiskScan{.disks = *disks});
+        },
+        {});
   }
   void find_disk(std::string name, Callback<Result<DiskInfo>> done) override;
   void read_name_entry(std::string /*name*/, bool /*is_passive*/,
