@@ -250,6 +250,23 @@ def test_copy_with_few_reads_fails_after_a_write(shared_cluster, host):
         writer.pwrite(b"a", 0)
 
 
+@pytest.mark.parametrize("writer_index", [0, 1, None])
+def test_copy_of_a_shared_disk_is_of_one_instant_or_fails(shared_cluster, writer_index):
+    """K1226."""
+    disk = shared_cluster.create_disk(size=8 * MIB, is_shared=True)
+    uri = shared_cluster.hosts[0].get_uri(disk)
+    with open_disk(shared_cluster.hosts[writer_index or 0], disk) as writer:
+        writer.pwrite(b"\1" * 8 * MIB, 0)
+        with subprocess.Popen(["nbdcopy", uri, "-"], stdout=subprocess.PIPE) as copy:
+            image = copy.stdout.read(1)  # The full pipe suspends the copy.
+            for offset in () if writer_index is None else (0, 7 * MIB):
+                writer.pwrite(b"new", offset)
+            image += copy.stdout.read()
+        assert (copy.returncode == 0) == (writer_index is None)
+        assert set(image) == {1}
+        writer.pwrite(b"a", 0)
+
+
 def test_copy_of_a_busy_disk_needs_force_share(shared_cluster, host, disk, tmp_path):
     """The writer keeps the disk's first counter equal to its last, or one ahead."""
     last_offset, image = 8 * MIB, tmp_path / "image"

@@ -232,8 +232,8 @@ Task<Result<std::vector<AllocationRun>>> ClientHandle::read_allocation(uint64_t 
     co_return forward_error(status);
   }
   Result<std::vector<AllocationRun>> runs = co_await chain_.get_allocation(offset, length);
-  if (runs && permit_.is_successor()) {
-    if (const Status status = co_await permit_.commit_predecessor_writes(); !status) {
+  if (runs && permit_.is_read_tracked()) {
+    if (const Status status = co_await permit_.confirm_read(); !status) {
       co_return forward_error(status);
     }
   }

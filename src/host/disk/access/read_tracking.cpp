@@ -17,17 +17,16 @@ bool WriterPermit::is_reading_attached_disk() const {
 
 // The read is repeated if a takeover or a barrier that does not cover it came in between.
 Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output) {
-  if (attachment_) {
-    // P7: the guest may rely on a write that its predecessor has lost.
-    if (Status status = co_await reference_.get_chain().read(offset, output); !status) {
-      co_return status;
-    }
-    co_return co_await commit_predecessor_writes();
-  }
-  if (traits_.is_copy || is_reading_attached_disk()) {
+  if (!attachment_ && (traits_.is_copy || is_reading_attached_disk())) {
     if (Status status = co_await ensure_read_barrier(); !status) {
       co_return status;
     }
+  }
+  if (attachment_ || is_disk_shared()) {
+    if (Status status = co_await reference_.get_chain().read(offset, output); !status) {
+      co_return status;
+    }
+    co_return co_await confirm_read();
   }
   while (true) {
     const bool is_tracked = is_read_tracked();
@@ -43,10 +42,30 @@ Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output)
   }
 }
 
+// P7: a successor's guest may rely on a write that its predecessor has lost. The first write to a
+// shared disk after a barrier changes the header beforehand, but announces that to nobody.
+Task<Status> WriterPermit::confirm_read() {
+  if (attachment_) {
+    co_return co_await commit_predecessor_writes();
+  }
+  if (!is_copying_shared_disk()) {
+    co_return {};
+  }
+  const Result<DiskHeader> header = co_await gate_->table_.catalog_.read_header(gate_->disk_id_);
+  if (header && is_copying_shared_disk() &&
+      header->writer.grant_revision > state_->reads.barrier_revision) {
+    co_return make_error(ErrorCode::stale,
+                         "another client has written the shared disk during its copy. Copy a "
+                         "snapshot, or accept an inconsistent copy with `qemu-img -U`");
+  }
+  co_return header.map([](const DiskHeader&) {});
+}
+
 // As in acquire(), the wait does not count as an operation.
 Task<Status> WriterPermit::ensure_read_barrier() {
   Status status;
-  while (status && is_tracking_reads() && state_->reads.barrier_revision == 0) {
+  while (status && (is_tracking_reads() || is_copying_shared_disk()) &&
+         state_->reads.barrier_revision == 0) {
     finish_operation();
     status = co_await run_header_update(commit_read_barrier());
     start_operation();

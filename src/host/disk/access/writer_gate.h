@@ -138,12 +138,15 @@ class WriterPermit {
 
   // If it returns true, the read must go through read_tracked().
   bool is_read_tracked() const {
-    return is_successor() || (is_tracking_reads() && state_->reads.barrier_revision == 0);
+    return is_successor() || (is_tracking_reads() && state_->reads.barrier_revision == 0) ||
+           is_copying_shared_disk();
   }
   // As DiskIo::read(), and adds the read to the client's ReadSet. Call it within an operation.
   Task<Status> read_tracked(uint64_t offset, MutableByteView output);
   // Makes the ReadSet cover all later reads. Call it within an operation.
   Task<Status> ensure_read_barrier();
+  // Follows each read or query. Fails if its result must not reach the client.
+  Task<Status> confirm_read();
 
  private:
   friend class WriterGate;
@@ -188,6 +191,10 @@ class WriterPermit {
 
   // In read_tracking.cpp.
   bool is_tracking_reads() const;
+  bool is_copying_shared_disk() const {
+    return traits_.is_copy && is_disk_shared() && !attachment_ && !is_registered_ &&
+           state_->has_written == 0 && !reference_.get_chain().get_chain().is_read_only;
+  }
   // Whether this plain client reads beside an owner, and so needs a snapshot from its first read
   // on.
   bool is_reading_attached_disk() const;
