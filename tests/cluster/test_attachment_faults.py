@@ -40,7 +40,10 @@ def test_client_survives_a_clean_restart_but_not_a_crash_with_a_rival(cluster, s
     export = f"/vm/{disk}" if server is host else f"/{token}/{disk}"
     with QemuClient(server, export, 100) as client:
         for pattern in (1, 2):
-            assert client.run_request(f"write -P {pattern} 0 4k")
+            if is_shared and server is not host:  # K1266: a relayed writer would become stale.
+                run_qemu_io(host, disk, f"write -P {pattern} 0 4k")
+            else:
+                assert client.run_request(f"write -P {pattern} 0 4k")
             host.restart_process()
             assert client.run_request(f"read -P {pattern} 0 4k")
     host.kill_process()

@@ -76,9 +76,8 @@ def test_displaced_client_cannot_reconnect_through_its_proxy(cluster, steps):
         run_qemu_io(proxy, attach_export(host, disk), "read -P 2 0 4k", "write 0 4k")
 
 
-@pytest.mark.parametrize("is_shared", [False, True])
-def test_writer_resumes_although_its_proxy_had_a_second_connection(cluster, is_shared):
-    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=is_shared)
+def test_writer_resumes_although_its_proxy_had_a_second_connection(cluster):
+    host, disk = cluster.hosts[0], cluster.create_disk()
     export = attach_export(host, disk)
     with start_socat(cluster, host) as proxy, QemuClient(proxy, export, 100) as writer:
         assert writer.run_request("write -P 1 0 4k")

@@ -36,7 +36,8 @@ def read_written_size(pid):
 
 
 @pytest.mark.parametrize("is_reply_relayed", [False, True])
-def test_client_of_a_paused_socat_resumes_only_if_its_reply_was_relayed(cluster, is_reply_relayed):
+def test_writer_behind_a_paused_socat_does_not_resume(cluster, is_reply_relayed):
+    """K1266: the host cannot tell whether a reply that socat has read has reached the client."""
     host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
     data, export = b"data" * 1024, attach_export(host, disk)
     with start_socat(cluster, host) as proxy:
@@ -60,11 +61,17 @@ def test_client_of_a_paused_socat_resumes_only_if_its_reply_was_relayed(cluster,
         finally:
             os.kill(child_pid, signal.SIGKILL)
         host.start_process()
-        if is_reply_relayed:
-            assert connect_handle(proxy, export).pread(len(data), 0) == data
-        else:
-            with pytest.raises(nbd.Error):
-                connect_handle(proxy, export)
+        assert "in a proxy" in open_refused_export(host, export)
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_socat_client_resumes_unless_it_has_written_a_shared_disk(cluster, is_shared):
+    host = cluster.hosts[0]
+    export = attach_export(host, cluster.create_disk(is_shared=is_shared))
+    with start_socat(cluster, host) as proxy, QemuClient(proxy, export, 100) as client:
+        assert client.run_request("read 0 4k" if is_shared else "write 0 4k")
+        host.restart_process()
+        assert client.run_request("write 0 4k")
 
 
 @pytest.mark.parametrize("is_reply_read", [False, True])

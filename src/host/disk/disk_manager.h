@@ -83,7 +83,7 @@ struct WriterState {
       return "a VM or another writer was using it when this client wrote";
     }
     if (is_superseded == reply_dropped) {
-      return "the reply to one of its writes was lost, at a stop of its host or in a proxy";
+      return "the reply to one of its writes may be lost, at a stop of its host or in a proxy";
     }
     if (is_superseded == header_lost) {
       return "its header, which names the writer, is lost";

@@ -140,7 +140,7 @@ void ClientConnection::abandon_shutdown() {
   if (state_ != State::closing_for_clean_stop || !transmission_ || disk == nullptr) {
     return;
   }
-  if (transmission_->has_unanswered_modification()) {
+  if (transmission_->has_unanswered_modification() || may_have_lost_relayed_reply()) {
     disk->record_dropped_reply();
   }
   if (!transmission_->has_unflushed_modification() || disk->check_writes_committed()) {
@@ -292,6 +292,12 @@ bool ClientConnection::is_waiting_for_relay() const {
          transmission_->has_unrelayed_reply();
 }
 
+// P6: a proxy can also lose a reply that it has read, and nothing shows that its client has one.
+bool ClientConnection::may_have_lost_relayed_reply() const {
+  return transmission_ && transmission_->has_received_modification() &&
+         !transmission_->has_received_disconnect() && is_known_proxy(session_->get_arguments());
+}
+
 // Started requests may wait for the cluster without limit; only the waits for the client are timed.
 void ClientConnection::update_close_timeout(bool is_waiting_for_client) {
   if (is_waiting_for_client && !timeout_timer_->is_pending()) {
@@ -332,6 +338,9 @@ Task<> ClientConnection::close_disk() {
   const bool is_clean_stop = state_ == State::closing_for_clean_stop;
   if (transmission_ && !is_clean_stop && !transmission_->has_received_disconnect()) {
     session_->mark_connection_broken();
+  }
+  if (is_clean_stop && may_have_lost_relayed_reply()) {
+    session_->get_handle()->record_dropped_reply();
   }
   co_await session_->close_disk(is_clean_stop ? CloseReason::clean_stop : CloseReason::disconnect);
   if (transmission_) {

@@ -160,6 +160,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   bool is_accepting_input() const;
   void make_progress();
   bool is_waiting_for_relay() const;
+  bool may_have_lost_relayed_reply() const;
   void update_close_timeout(bool is_waiting_for_client);
   void continue_close();
   Task<> close_disk();

@@ -110,12 +110,12 @@ class Transmission {
   // Whether the peer has sent a modification to a shared disk, and has yet to read a reply. Any
   // peer may be a proxy, which discards its unread replies when a send to a closed socket fails.
   bool has_unrelayed_reply() const;
+  bool has_received_modification() const { return has_received_modification_; }
   // Whether a modification was acknowledged after the start of the last successful flush.
   bool has_unflushed_modification() const { return flushed_count_ < acknowledged_count_; }
   uint64_t get_acknowledged_count() const { return acknowledged_count_; }
   // The modifications up to `count`, a value of get_acknowledged_count(), are committed.
   void record_commit(uint64_t count) { flushed_count_ = std::max(flushed_count_, count); }
-  bool has_received_modification() const { return has_received_modification_; }
   bool has_received_disconnect() const { return has_received_disconnect_; }
   void on_output_sent() { has_queued_modification_reply_ = false; }
 

@@ -79,12 +79,6 @@ bool has_force_share_option(std::span<const std::string> arguments) {
   return false;
 }
 
-bool is_known_proxy(std::span<const std::string> arguments) {
-  // sshd replaces its arguments by a description of the session.
-  return (!arguments.empty() && arguments[0].starts_with("sshd")) ||
-         std::ranges::count(proxy_programs, get_program_name(arguments)) != 0;
-}
-
 // The flush of such a program's user can arrive through another process and another token, after a
 // migration or a restart. nbd-client passes its connection to the kernel.
 bool is_block_server(std::span<const std::string> arguments) {
@@ -141,6 +135,12 @@ bool is_direct_client(std::span<const std::string> arguments) {
   const std::string program = get_program_name(arguments);
   return is_vm_program(program) || program == "qemu-io" || program == "qemu-img" ||
          is_direct_tool(program);
+}
+
+bool is_known_proxy(std::span<const std::string> arguments) {
+  // sshd replaces its arguments by a description of the session.
+  return (!arguments.empty() && arguments[0].starts_with("sshd")) ||
+         std::ranges::count(proxy_programs, get_program_name(arguments)) != 0;
 }
 
 bool is_storage_daemon(std::span<const std::string> arguments) {

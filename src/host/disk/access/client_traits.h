@@ -31,6 +31,8 @@ ClientTraits classify_client(std::span<const std::string> arguments);
 bool needs_write_through(std::span<const std::string> arguments, bool is_recognizable);
 // Whether the program is known not to act for another process.
 bool is_direct_client(std::span<const std::string> arguments);
+// Whether the program is known to relay the bytes of another NBD client.
+bool is_known_proxy(std::span<const std::string> arguments);
 bool is_storage_daemon(std::span<const std::string> arguments);
 // Whether the program reconnects without telling its user, and has no use for two hosts at once.
 bool may_reconnect_silently(std::span<const std::string> arguments);
