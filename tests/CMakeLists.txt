@@ -16,8 +16,9 @@ endforeach()
 target_link_libraries(node_test fencevol_cli)
 target_link_libraries(bench_test fencevol_bench)
 target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/bench/nbd_back_end.cpp)
-# See send_mock.h and name_resolution_test.cpp in unit/runtime.
-target_link_options(runtime_test PRIVATE LINKER:--wrap=send LINKER:--wrap=getaddrinfo)
+# See send_mock.h, name_resolution_test.cpp and interrupted_allocation_test.cpp in unit/runtime.
+target_link_options(runtime_test PRIVATE LINKER:--wrap=send LINKER:--wrap=getaddrinfo
+                    LINKER:--wrap=posix_fallocate)
 
 add_subdirectory(faults)
 add_subdirectory(guest)

@@ -4,4 +4,6 @@
 - **Symptom.** A holder closes its lost lock. Its daemon then writes through a plain name, over the next holder's data.
 - **Cause.** Locks are advisory. The same daemon, writing a range that needs no lock, sends the same bytes at the same time.
 - **Open.** Refusing both would forbid every plain write on a host that has ever had a lock. The lock's token tells them apart.
+- **Narrower rules.** Keeping the inherited tag of a lost lock refused for ever was prototyped for K311, and refused a healthy VM that the holder had started. Refusing every process that is older than the
+  loss would end each plain VM of the host. A delay after the close only moves the window. None covers a close without a loss, where the holder itself has ended the protection.
 - **Test.** An expected failure in `tests/known_bugs/test_lock_attribution.py`.

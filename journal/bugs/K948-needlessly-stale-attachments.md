@@ -7,7 +7,7 @@ Found by model testers, and as a failure of `test_upgrade_under_load_with_a_kill
 | A save overwrote the only copy of the registry or the tokens | It first writes `NAME.redo`, which is valid only until the overwrite ends. The files' format is unchanged | `ClientRegistryTest.CrashAtAnyByteOfASaveLosesNoClient` |
 | The drain took any close for a refusal | It reconnects. It ends at the host's fence, or after 5 s and `target_timeout` without a commit | `test_drain_reconnects_after_a_reset` |
 | A new primary knew none of the log's locks | The drain reclaims the locks of its writes, and sends no `ReclaimDone`, so nothing is granted before the fence | `test_drain_follows_a_failover`, `models/crash_drain.pml` |
-| tmpfs of Linux 6.1 fails `fallocate` with `EINTR` | `allocate_file_space` repeats it | None in the repository; the tester's script in a guest |
+| tmpfs of Linux 6.1 fails `fallocate` with `EINTR` | `allocate_file_space` repeats it | `InterruptedAllocationTest.VolatileRegionIsMappedAfterEintr` |
 
 Reclaiming at every primary was the first idea, and is unsafe: a reclaim replaces the host's rights in a region, so a primary that has its full reclaim would
 hand on metadata locks before the journal's replay. The log therefore records a shard's epoch just before the reclaim, instead of at each view, and the drain

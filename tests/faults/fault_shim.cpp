@@ -280,6 +280,10 @@ int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (clock == CLOCK_REALTIME && faults != nullptr) {
     time->tv_sec += faults->wall_clock_offset_seconds;
   }
+  if (clock == CLOCK_BOOTTIME && faults != nullptr && faults->stopped_boot_time_ns != 0) {
+    const std::lldiv_t stopped_time = std::lldiv(faults->stopped_boot_time_ns, std::nano::den);
+    *time = {stopped_time.quot, stopped_time.rem};
+  }
   return result;
 }
 

@@ -38,6 +38,7 @@ class FaultShim:
         unreadable_offset: int = -1,
         disk_bytes_per_second: int = 0,
         last_batch_tag: bytes = b"",
+        stopped_boot_time_ns: int = 0,
     ) -> None:
         """Replaces the node's faults. `fails_writes` also fails syncs."""
         values = (disk_delay_ms, fails_writes, fails_reads, wall_clock_offset_seconds)
@@ -45,6 +46,7 @@ class FaultShim:
         limits = (unreadable_offset, disk_bytes_per_second)
         with (self._directory / node_name).open("r+b") as file:
             file.write(struct.pack("=8q8s", *values, *modes, *limits, last_batch_tag))
+            file.write(struct.pack("=q", stopped_boot_time_ns))
 
     def reset_undo_file(self, node_name: str) -> None:
         """Treats the whole disk of a node that is not running as durable."""

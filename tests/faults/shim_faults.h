@@ -18,4 +18,5 @@ struct ShimFaults {
   // After the write of a block that starts with these bytes, the writes that overlap the rest of
   // that write never complete. Its batch thus stays the last one of its log. Zero for none.
   std::atomic<int64_t> last_batch_tag;
+  std::atomic<int64_t> stopped_boot_time_ns;  // CLOCK_BOOTTIME stays at this value unless it is 0.
 };
