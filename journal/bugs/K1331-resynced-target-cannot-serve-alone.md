@@ -12,4 +12,7 @@ for `config apply --accept-data-loss`. No spare was used either. Release 0.3.0 c
 **What remains of K924's cost.** No spare is used during the check, because its move would hide a lost one from the missing hosts. A host that has not joined under release 0.4.0 has no record of the volume,
 and cannot be told from a blank one. If most hosts are such, a cold start with a blank target needs `config apply --accept-data-loss`.
 
-**Test.** `test_resynced_target_serves_alone_while_joins_wait`.
+Two ways to use a spare were considered. Keeping the earlier `last_move` for the check needs a new format of the monitors' state. Raising `last_move` only at the check's end needs none, but monitors of
+release 0.3.0 would end the check without that, and leave the spare's move without witnesses.
+
+**Tests.** `test_resynced_target_serves_alone_while_joins_wait`, and an expected failure for the spare in `tests/known_bugs/test_moved_targets.py`.

@@ -477,6 +477,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1170](K1170-snapshot-of-a-restored-duplicate.md): A snapshot's export comes from a restored duplicate, or waits for other pairs
 - [K1171](K1171-repair-unchecks-a-pair.md): `check --repair` makes a healthy pair's names unchecked
 - [K1172](K1172-zeroed-snapshot-stays-a-base.md): After `--zero-lost`, incremental backups differ from their snapshot
+- [K1175](K1175-forced-pair-waits-for-another.md): A forced pair opens no disk while another pair is in its cold start
 - [K906](K906-damage-after-the-verification.md): A spare replaced the only intact copy of a block that was known to be corrupt
 - [K907](K907-reset-beside-a-replaced-target.md): `pair reset` gave up a pair whose replaced target had every saved write
 - [K923](K923-foreign-store-without-a-volume-id.md): An upgraded cluster took another volume's store of 0.2.0 as in sync
@@ -484,6 +485,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K925](K925-incomplete-copy.md): A waiting target opened a store that was still being copied
 - [K1330](K1330-crashing-target-is-never-replaced.md): A target that exited during each opening was never replaced
 - [K1331](K1331-resynced-target-cannot-serve-alone.md): After a cold start with a blank target, that target could not serve alone
+- [K1332](K1332-downgrade-keeps-a-drain.md): Going back to 0.3.0 keeps a target drained for a spare (open)
 - [K1000](K1000-one-failure-uses-every-spare.md): One failure used up every spare
 - [K1001](K1001-unsuitable-spare.md): A used or too small spare locked the intact target out
 - [K1002](K1002-ready-spare-is-not-used.md): A pair kept one copy although a spare was `ready`

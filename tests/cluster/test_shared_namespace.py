@@ -11,6 +11,7 @@ import store_damage
 from attachments import open_refused_export
 from clients import connect_handle, run_qemu_io
 from harness import MIB, run_command, wait_until
+from test_histories import wait_for_warning
 from test_pairs import get_targets
 from test_upgrade import install_fixture
 
@@ -65,6 +66,21 @@ def test_snapshot_opens_while_another_pair_waits_in_its_cold_start(cluster):
     run_qemu_io(cluster.hosts[0], "vm", "read -P 1 0 1M")
     uri = cluster.hosts[0].get_uri("vm@daily")
     run_command("qemu-io", "--read-only", "-f", "raw", "-c", "read -P 1 0 1M", uri)
+
+
+def test_status_names_the_pair_that_the_opens_of_a_forced_pair_wait_for(cluster):
+    """K1175."""
+    forced_target = get_targets(cluster, 1)[0]
+    cluster.cut_power(cluster.nodes)
+    for node in [*cluster.monitors, forced_target]:
+        node.start_process()
+    force = ["force", forced_target.name, "--accept-data-loss"]
+    wait_until(lambda: cluster.try_cli(*force).returncode == 0, "the target is forced")
+    wait_for_warning(cluster, "each open waits if pair 0 may have a newer disk of that name")
+    for node in [*get_targets(cluster, 0), *cluster.hosts]:
+        node.start_process()
+    run_qemu_io(cluster.hosts[0], "vm", "read -P 1 0 1M")
+    wait_until(lambda: "open waits" not in str(cluster.get_status()["warnings"]), "it has ended")
 
 
 def test_duplicate_that_force_restores_in_a_closed_pair_is_renamed(cluster):

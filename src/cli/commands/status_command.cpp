@@ -267,6 +267,25 @@ Json convert_spares(const ClusterConfig& cluster, const std::vector<ClusterStatu
   return spares;
 }
 
+// `force` may have restored a disk whose name has since passed to another pair.
+std::optional<std::string> describe_name_check_wait(const std::vector<ClusterStatus>& statuses,
+                                                    size_t forced_index) {
+  const View& view = statuses[forced_index].view;
+  if (view.volume_epoch ==
+      view.name_filter.rebuilt_version.value_or(NameFilterVersion{}).volume_epoch) {
+    return std::nullopt;
+  }
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (index != forced_index && assess_health(statuses[index]).state == HealthState::unavailable) {
+      return fmt::format(
+          "after its `force`, each open waits if pair {0} may have a newer disk of that name; "
+          "start or force pair {0}",
+          index);
+    }
+  }
+  return std::nullopt;
+}
+
 // The fields that cannot be merged are those of pair 0.
 Json convert_statuses(const PairSet& pairs, const std::vector<ClusterStatus>& statuses) {
   Json entries = Json::array();
@@ -275,6 +294,9 @@ Json convert_statuses(const PairSet& pairs, const std::vector<ClusterStatus>& st
   for (uint32_t index = 0; index < statuses.size(); ++index) {
     Json& entry = entries.emplace_back(
         convert_status(pairs.get_context(PairIndex{index}).cluster, statuses[index]));
+    if (const std::optional<std::string> warning = describe_name_check_wait(statuses, index)) {
+      entry["warnings"].push_back(*warning);
+    }
     lists.emplace_back(entry);
     health = std::max(health, assess_health(statuses[index]).state);
   }
