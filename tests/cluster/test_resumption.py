@@ -242,7 +242,7 @@ def test_crash_during_an_unplug_costs_a_token_no_other_disk(two_pairs):
 def test_detach_can_be_repeated_after_a_crash(unstarted_cluster, reason):
     """K1350: one disk is detached, and the other waits for the commit of its write."""
     cluster = unstarted_cluster
-    settings = ["target_timeout=60s", "host.dirty_timeout=1h"]
+    settings = ["target_timeout=60s", "fence_timeout=60s", "host.dirty_timeout=1h"]
     cluster.start_cluster(pair_count=2, store_size="128M", settings=settings)
     (host, other_host), disks = cluster.hosts, create_disks(cluster, "vm", [0, 1])
     token = attach_disks(host, *disks)
@@ -253,13 +253,15 @@ def test_detach_can_be_repeated_after_a_crash(unstarted_cluster, reason):
     handle.pwrite(DATA, 0)
     for target in cluster.targets[2:]:
         target.pause_process()
-    try:
-        run_refused(host, "detach", reason, "--timeout", "1s", token)
-        wait_until(lambda: get_states(host, token) == {disks[1]: "stale"}, "one is detached")
-        host.kill_process()
-    finally:
-        for target in cluster.targets[2:]:
-            target.resume_process()
+    with ThreadPoolExecutor() as executor:
+        refusal = executor.submit(run_refused, host, "detach", reason, token)
+        try:
+            wait_until(lambda: get_states(host, token) == {disks[1]: "stale"}, "one is detached")
+            host.kill_process()
+        finally:
+            for target in cluster.targets[2:]:
+                target.resume_process()
+        refusal.result()
     host.start_process()
     assert "its detach has begun" in open_refused_export(host, f"/{token}/{disks[1]}")
     run_on_host(host, "detach", reason, token)

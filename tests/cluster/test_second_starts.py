@@ -256,14 +256,14 @@ def test_copy_of_a_shared_disk_is_of_one_instant_or_fails(shared_cluster, writer
     disk = shared_cluster.create_disk(size=8 * MIB, is_shared=True)
     uri = shared_cluster.hosts[0].get_uri(disk)
     with open_disk(shared_cluster.hosts[writer_index or 0], disk) as writer:
-        writer.pwrite(b"\1" * 8 * MIB, 0)
+        writer.pwrite(b"old", 7 * MIB)
         with subprocess.Popen(["nbdcopy", uri, "-"], stdout=subprocess.PIPE) as copy:
             image = copy.stdout.read(1)  # The full pipe suspends the copy.
             for offset in () if writer_index is None else (0, 7 * MIB):
                 writer.pwrite(b"new", offset)
             image += copy.stdout.read()
         assert (copy.returncode == 0) == (writer_index is None)
-        assert set(image) == {1}
+        assert b"new" not in image and (b"old" in image) == (writer_index is None)
         writer.pwrite(b"a", 0)
 
 
