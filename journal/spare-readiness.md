@@ -36,4 +36,4 @@ The offer has the largest capacity of any layout of its size. Otherwise a spare 
 ## Not built
 
 An assignment could stay provisional until the spare is in sync, with the replaced target as a source of repairs. Only that would cover damage during the resync, and a spare that dies in it.
-It contradicts the promise that the replaced store stays unchanged, because a store cannot be opened without a write.
+It contradicts the promise that the replaced store stays unchanged. The repairs alone were built later, from a recovery in memory ([K1268](bugs/K1268-damage-after-a-spares-assignment.md)).

@@ -11,6 +11,6 @@ starts only at the end of `spare_delay`, and ends 6 s after the last offer of a 
 
 **Cost.** A replacement is later by the time of one pass, but at most by half of `spare_delay`. While it waits, the survivor reads its data at most half of the time.
 
-**Limit.** Damage that no read has found when the spare is assigned still waits for the operator; see [the design](../spare-readiness.md).
+**Limit.** Damage that no read has found when the spare is assigned is [K1268](K1268-damage-after-a-spares-assignment.md).
 
 **Test.** `test_block_that_is_damaged_after_the_verification_stops_the_replacement`.

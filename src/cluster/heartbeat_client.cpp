@@ -80,6 +80,11 @@ void HeartbeatClient::wait_for_acceptance(Callback<> done) {
   }
 }
 
+void HeartbeatClient::wait_for_rejection(Callback<> done) {
+  const std::scoped_lock lock(mutex_);
+  on_rejection_ = std::move(done);
+}
+
 void HeartbeatClient::post_view(ServedLoop& served) {
   if (!served.on_view || std::exchange(served.is_view_posted, true)) {
     return;
@@ -406,6 +411,10 @@ void HeartbeatClient::handle_message(MonitorId monitor, MonitorMessage& message)
                         },
                         [&](const HeartbeatRejection& rejection) {
                           close_link(monitor, {ErrorCode::invalid_argument, rejection.reason});
+                          const std::scoped_lock lock(mutex_);
+                          if (on_rejection_) {
+                            std::exchange(on_rejection_, nullptr)();
+                          }
                         }},
              message);
 }

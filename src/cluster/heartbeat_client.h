@@ -46,6 +46,8 @@ class HeartbeatClient {
 
   // Calls `done`, on any thread and under a mutex, once a monitor has acknowledged a heartbeat.
   void wait_for_acceptance(Callback<> done);
+  // The same for the next heartbeat that a monitor rejects.
+  void wait_for_rejection(Callback<> done);
 
   // Sends a heartbeat soon. Unlike that of edit_content(), it does not make the leader act.
   void request_heartbeat();
@@ -136,6 +138,7 @@ class HeartbeatClient {
   bool is_stopped_ = false;
   bool is_accepted_ = false;
   Callback<> on_acceptance_;
+  Callback<> on_rejection_;
   ReportedPairs reported_pairs_;
   std::list<ServedLoop> served_loops_;
   ViewPointer view_;  // Written by the heartbeat thread only, which reads it without the mutex.

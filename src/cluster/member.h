@@ -116,6 +116,8 @@ class TargetMember {
   // Calls `done` on `loop` once a majority of the monitors accepts the heartbeats of this process.
   // Call it once.
   virtual void wait_for_acceptance(EventLoop& loop, Callback<> done) = 0;
+  // The same for the next heartbeat that any monitor rejects.
+  virtual void wait_for_rejection(EventLoop& loop, Callback<> done) = 0;
   // Whether a cold start of the monitors needs reports without `omits_logged_hosts`.
   virtual bool is_view_unconfirmed() const = 0;
   // A change of `role`, `change` or `fencing` is sent at once, the rest with the next heartbeat.

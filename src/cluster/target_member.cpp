@@ -77,6 +77,11 @@ class HeartbeatTargetMember final : public TargetMember {
         [&loop, done = std::move(done)]() mutable { loop.post(std::move(done)); });
   }
 
+  void wait_for_rejection(EventLoop& loop, Callback<> done) override {
+    client_.wait_for_rejection(
+        [&loop, done = std::move(done)]() mutable { loop.post(std::move(done)); });
+  }
+
   void set_shard_report(ShardReport report) override {
     client_.edit_content([&report](HeartbeatClient::Content& content) {
       std::vector<ShardReport>& shards = std::get<TargetHeartbeat>(content.member).shards;

@@ -290,6 +290,50 @@ def test_block_that_is_damaged_after_the_verification_stops_the_replacement(unst
     expect_data(cluster, disk, block)
 
 
+@pytest.mark.parametrize("cuts_power", [False, True])
+def test_replaced_target_supplies_a_block_that_its_peer_cannot_read(unstarted_cluster, cuts_power):
+    """K1268. The spare loses its store, so that the damage precedes its resync."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=[*SETTINGS, "target.cache_size=0"])
+    peer, replaced = cluster.targets
+    disk = cluster.create_disk(is_shared=True)
+    old_block, new_block, unchanged_block = (os.urandom(BLOCK_SIZE) for _ in range(3))
+    with open_disk(cluster.hosts[0], disk) as writer:
+        writer.pwrite(old_block, BLOCK_SIZE, nbd.CMD_FLAG_FUA)
+        writer.pwrite(unchanged_block, 0, nbd.CMD_FLAG_FUA)
+        if cuts_power:  # The block is then usually in the uncommitted tail.
+            cluster.cut_power([replaced])
+        else:
+            replaced.stop_process()
+        writer.pwrite(new_block, BLOCK_SIZE, nbd.CMD_FLAG_FUA)
+    cluster.hosts[0].restart_process()
+    store_hash = hash_store(replaced)
+    spare = start_new_spare(cluster)
+    wait_for_targets(cluster, ["target-0", "spare-0"])
+    cluster.cut_power([spare])
+    get_store_path(spare).with_suffix(".link").unlink()
+    get_store_path(spare).unlink()
+    for block in (unchanged_block, new_block):
+        while (offset := get_store_path(peer).read_bytes().find(block)) >= 0:
+            flip_bit(get_store_path(peer), offset)
+    spare.start_process()
+    wait_for_reason(cluster, peer, "the resync of spare-0 waits until extent")
+
+    replaced.start_process()
+    wait_until(lambda: "from target-1" in str(cluster.list_events("repair")), "it is repaired")
+    with open_disk(cluster.hosts[1], disk) as client:
+        assert client.pread(BLOCK_SIZE, 0) == unchanged_block
+        with pytest.raises(nbd.Error):  # The replaced target has only `old_block`.
+            client.pread(BLOCK_SIZE, BLOCK_SIZE)
+        client.pwrite(new_block, BLOCK_SIZE, nbd.CMD_FLAG_FUA)
+    expect_data(cluster, disk, unchanged_block + new_block)
+    assert hash_store(replaced) == store_hash
+
+    cluster.cut_power([peer, spare])
+    cluster.wait_for_state(spare, "down")
+    cluster.run_cli("force", replaced.name, "--accept-data-loss")
+
+
 def test_pair_reset_is_refused_while_a_replaced_target_may_have_data(unstarted_cluster):
     """K907."""
     cluster = unstarted_cluster

@@ -57,6 +57,7 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments, StoreRecoveryOpt
   context_.file = std::move(*file);
   context_.file->enable_zero_pattern(context_.nonce, context_.layout);
   context_.file->set_writes_zeros(context_.has_old_format);
+  context_.file->set_discards_writes(options.discards_writes);
   const Result<CheckpointRoot> root = co_await load_checkpoint(context_, contents_);
   if (!root) {
     co_return context_.file->get_unreadable_block_count() > 0 ? context_.file->make_read_error()
@@ -93,6 +94,10 @@ Task<Status> ShardGroup::run_recovery(LogSegments log_segments, StoreRecoveryOpt
     shards_.emplace_back(context_, contents, log_, compactor_, checkpoints_);
   }
   co_return claim_segments(*root);
+}
+
+void ShardGroup::commit_in_memory(ShardId shard, Lsn lsn) {
+  find_shard_contents(contents_, shard)->commit(lsn);
 }
 
 void ShardGroup::close_referenced_segments() {

@@ -19,6 +19,8 @@ class ShardGroup final : private LogWriterHandler {
   // Called once all groups have recovered. The shards are usable when `done` runs.
   void start(Callback<Status> done);
   void on_pool_change();
+  // Instead of ShardStore::commit(), for a group that is not started.
+  void commit_in_memory(ShardId shard, Lsn lsn);
 
   ShardStore& get_shard(ShardId shard) { return find_shard(shard); }
   // Thread-safe.

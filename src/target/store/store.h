@@ -111,7 +111,8 @@ struct StoreRecoveryOptions {
   DurablePositionQuery query_positions;
   // Ends a log before a batch that cannot be recovered, instead of failing. See LogEnd::salvaged.
   bool accepts_data_loss = false;
-  ReadCounter read_counter;  // Optional.
+  ReadCounter read_counter;      // Optional.
+  bool discards_writes = false;  // See read_only_store.h.
 };
 
 inline constexpr uint64_t min_store_size = 4 * mebibyte;

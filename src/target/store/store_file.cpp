@@ -200,6 +200,9 @@ void StoreFile::exit_after_failure(std::string_view operation, const Error& erro
 }
 
 Task<Status> StoreFile::try_write_blocks(Location location, AlignedBuffer buffer) {
+  if (discards_writes_) {
+    co_return {};
+  }
   const MutableByteView data = buffer.get_bytes();
   encode_blocks(location, data);
   co_return co_await await_callback<Status>([&](auto done) {

@@ -64,6 +64,8 @@ class StoreFile {
   void enable_zero_pattern(StoreNonce nonce, const StoreLayout& layout);
   // If set, only reads apply it, so that an earlier release can read what is written.
   void set_writes_zeros(bool value) { writes_zeros_ = value; }
+  // If set, try_write_blocks(), which a recovery uses, succeeds without a write.
+  void set_discards_writes(bool value) { discards_writes_ = value; }
 
   // Whether `blocks` equal their stored form.
   bool is_stored_unchanged(ByteView blocks) const {
@@ -125,6 +127,7 @@ class StoreFile {
   std::optional<ZeroPattern> zero_pattern_;
   Location first_segment_location_ = 0;
   bool writes_zeros_ = false;
+  bool discards_writes_ = false;
   std::atomic<uint64_t> unreadable_block_count_ = 0;
   std::string last_read_error_;
   TimePoint last_write_time_;

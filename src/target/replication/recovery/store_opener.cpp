@@ -3,6 +3,7 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "target/replication/recovery/position_marker.h"
+#include "target/replication/repair/refused_store_server.h"
 #include "target/replication/resync/staging_file.h"
 
 namespace fencevol {
@@ -54,6 +55,10 @@ StoreOpener::StoreOpener(const NodeContext& context, TargetMember& member)
   });
   member_.wait_for_acceptance(context_.loop, [this] {
     is_accepted_ = true;
+    membership_changed_.notify_all();
+  });
+  member_.wait_for_rejection(context_.loop, [this] {
+    was_rejected_ = true;
     membership_changed_.notify_all();
   });
 }
@@ -153,14 +158,22 @@ Task<Status> StoreOpener::load_parameters(bool accepts_data_loss) {
   co_return parameters.map([this](const StoreParameters& value) { parameters_ = value; });
 }
 
+// An open store is written to, and that of a refused target must stay as it is.
+Task<> StoreOpener::wait_for_admission() {
+  std::optional<RefusedStoreServer> server;
+  while (!is_accepted_ && !is_forced_) {
+    if (was_rejected_ && !server) {
+      server.emplace(context_, get_shard_count());
+    }
+    co_await membership_changed_.wait();
+  }
+}
+
 Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data_loss) {
   if (const Status status = co_await load_parameters(accepts_data_loss); !status) {
     co_return forward_error(status);
   }
-  // An open store is written to, and that of a refused target must stay as it is.
-  while (!is_accepted_ && !is_forced_) {
-    co_await membership_changed_.wait();
-  }
+  co_await wait_for_admission();
   if (const Status status = copy_detector_.check_copy_is_complete(); !status) {
     co_return forward_error(status);
   }

@@ -34,6 +34,7 @@ class StoreOpener {
   using Fault = AbsentReplica::Fault;
   using OpenResult = Result<std::unique_ptr<Store>>;
 
+  Task<> wait_for_admission();
   Task<OpenResult> open_existing_store(bool accepts_data_loss);
   StoreParameters make_own_parameters() const;
   Task<Status> load_parameters(bool accepts_data_loss);
@@ -64,8 +65,9 @@ class StoreOpener {
   bool lacks_space_beside_deleted_stores_ = false;
   ViewPointer view_;              // Null until the monitors answer.
   bool is_accepted_ = false;      // By a majority of the monitors.
+  bool was_rejected_ = false;     // By any monitor.
   bool is_forced_ = false;        // salvage_store() has been called.
-  Condition membership_changed_;  // One of the three members above has changed.
+  Condition membership_changed_;  // One of the four members above has changed.
   StoreParameters parameters_;
   std::vector<EventLoop*> group_loops_;
 

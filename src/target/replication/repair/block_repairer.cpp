@@ -1,5 +1,6 @@
 #include "target/replication/repair/block_repairer.h"
 
+#include "base/config_loader.h"
 #include "base/counters.h"
 #include "target/replication/log_history.h"
 #include "target/replication/peer_channel.h"
@@ -97,9 +98,12 @@ Task<> BlockRepairer::repair_and_read(BlockSet blocks, Callback<const RepairedRe
         is_answered &= co_await fetch_from_peer(peer, proof, *recovered);
       }
     }
+    attempt_count += is_answered ? 1 : 0;
+    if (attempt_count == max_attempt_count) {
+      co_await fetch_from_replaced_targets(proof, *recovered);
+    }
     --active_repair_count_;
     repair_finished_.notify_all();
-    attempt_count += is_answered ? 1 : 0;
     if (!missing.is_empty() && attempt_count < max_attempt_count) {
       co_await sleep_for(core_.context.loop, core_.timeouts.get_tick_interval());
     }
@@ -157,14 +161,41 @@ void BlockRepairer::report_failure(ExtentIndex extent, const RepairedRead& resul
                   extent, is_unavailable ? " now" : ""));
 }
 
+Task<Result<FetchedBlocks>> BlockRepairer::fetch_blocks(Endpoint endpoint, BlockSet blocks) {
+  const ShardState& state = core_.store.get_committed_state();
+  return call_peer<FetchedBlocks>(core_.context.loop, std::move(endpoint),
+                                  FetchBlocks{blocks, state.position, state.epoch_starts},
+                                  core_.timeouts.get_timeout());
+}
+
+// I3: until a spare is in sync, its predecessors have the only other copies. The view has no
+// address of theirs. They are outside its history, so only a keyed checksum proves a version.
+Task<> BlockRepairer::fetch_from_replaced_targets(const VersionProof& proof, Recovered& recovered) {
+  const ViewPointer view = core_.view;
+  const ShardEntry& entry = view->get_shard(core_.shard);
+  const BlockMask& missing = recovered.missing.mask;
+  for (const TargetId peer : entry.replicas) {
+    for (const std::string& name : view->get_target(peer).replaced_names) {
+      const Result<NodeReference> node = find_node(core_.context.cluster, name);
+      if (entry.is_in_sync(peer) || !node ||
+          ((recovered.unconfirmed | recovered.unreadable) & missing).is_empty()) {
+        continue;
+      }
+      const Endpoint endpoint{node->config->address, get_replication_channel(core_.shard)};
+      Result<FetchedBlocks> copies = co_await fetch_blocks(endpoint, recovered.missing);
+      if (copies && is_well_formed(*copies, missing) && proof.is_valid()) {
+        copies->changed = BlockMask::make_full();
+        take_copies(name, *copies, {}, recovered);
+      }
+    }
+  }
+}
+
 Task<bool> BlockRepairer::fetch_from_peer(TargetId peer, const VersionProof& proof,
                                           Recovered& recovered) {
   const BlockMask& missing = recovered.missing.mask;
-  const ShardState& state = core_.store.get_committed_state();
-  FetchBlocks request{recovered.missing, state.position, state.epoch_starts};
-  const Result<FetchedBlocks> copies = co_await call_peer<FetchedBlocks>(
-      core_.context.loop, get_peer_endpoint(*core_.view, core_.shard, peer), std::move(request),
-      core_.timeouts.get_timeout());
+  const Result<FetchedBlocks> copies =
+      co_await fetch_blocks(get_peer_endpoint(*core_.view, core_.shard, peer), recovered.missing);
   if (copies) {
     co_await wait_for_commit(copies->position);
   }
@@ -174,7 +205,7 @@ Task<bool> BlockRepairer::fetch_from_peer(TargetId peer, const VersionProof& pro
     co_return !is_peer_in_sync;
   }
   const ProvenBlocks proven = proof.find_proven_blocks(*copies);
-  take_copies(peer, *copies, proven, recovered);
+  take_copies(core_.get_target_name(peer), *copies, proven, recovered);
   recovered.unreadable |= copies->unreadable & (proven.valid | copies->pending);
   recovered.unproven |= copies->pending - proven.valid;
   recovered.unconfirmed -= proven.valid;
@@ -191,7 +222,7 @@ Task<> BlockRepairer::wait_for_commit(LogPosition position) {
   }
 }
 
-void BlockRepairer::take_copies(TargetId peer, const FetchedBlocks& copies,
+void BlockRepairer::take_copies(const std::string& peer_name, const FetchedBlocks& copies,
                                 const ProvenBlocks& proven, Recovered& recovered) {
   BlockSet& missing = recovered.missing;
   uint32_t repaired_count = 0;
@@ -215,9 +246,9 @@ void BlockRepairer::take_copies(TargetId peer, const FetchedBlocks& copies,
   if (repaired_count != 0) {
     increment_counter<"replication.block_repaired">();
     core_.statistics.repaired_block_count += repaired_count;
-    core_.record_event("repair", core_.get_self(),
-                       fmt::format("{} blocks of extent {} from {}", repaired_count, missing.extent,
-                                   core_.get_target_name(peer)));
+    core_.record_event(
+        "repair", core_.get_self(),
+        fmt::format("{} blocks of extent {} from {}", repaired_count, missing.extent, peer_name));
   }
 }
 

@@ -72,10 +72,12 @@ class BlockRepairer {
   Task<> read_missing_blocks(std::shared_ptr<Recovered> recovered);
   // Returns false if the answer of an in-sync peer is still outstanding.
   Task<bool> fetch_from_peer(TargetId peer, const VersionProof& proof, Recovered& recovered);
+  Task<> fetch_from_replaced_targets(const VersionProof& proof, Recovered& recovered);
+  Task<Result<FetchedBlocks>> fetch_blocks(Endpoint endpoint, BlockSet blocks);
   void report_failure(ExtentIndex extent, const RepairedRead& result);
   Task<> wait_for_commit(LogPosition position);
-  void take_copies(TargetId peer, const FetchedBlocks& copies, const ProvenBlocks& proven,
-                   Recovered& recovered);
+  void take_copies(const std::string& peer_name, const FetchedBlocks& copies,
+                   const ProvenBlocks& proven, Recovered& recovered);
 
   ReplicaCore& core_;
   std::map<ExtentIndex, BlockMask> failed_blocks_;
