@@ -11,6 +11,6 @@ or a blank file that has become a store, is opened only after a restart. A store
 
 **Cost.** That restart, which the manual already asked for.
 
-**Limit.** A target that the operator starts during a copy to a device has no earlier count to compare with.
+**Limit.** A target that the operator starts during a copy to a device is [K1265](K1265-start-during-a-copy-to-a-device.md).
 
 **Tests.** `test_store_that_is_written_in_place_is_opened_only_after_a_restart` and `test_file_is_opened_once_its_writer_has_closed_it`.

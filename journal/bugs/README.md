@@ -484,6 +484,8 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K924](K924-lost-move-with-a-blank-witness.md): With old monitor drives, a replaced or moved target served old data
 - [K925](K925-incomplete-copy.md): A waiting target opened a store that was still being copied
 - [K1268](K1268-damage-after-a-spares-assignment.md): A replaced target had the only intact copy of a block, and could not supply it
+- [K1265](K1265-start-during-a-copy-to-a-device.md): A target that was started during a copy to its device opened the incomplete store
+- [K1360](K1360-own-writes-count-as-a-copy.md): A damaged store on a block device was never replaced
 - [K1330](K1330-crashing-target-is-never-replaced.md): A target that exited during each opening was never replaced
 - [K1331](K1331-resynced-target-cannot-serve-alone.md): After a cold start with a blank target, that target could not serve alone
 - [K1332](K1332-downgrade-keeps-a-drain.md): Going back to 0.3.0 keeps a target drained for a spare (open)

@@ -4,8 +4,10 @@ import contextlib
 import os
 import shutil
 
+import nbd
 import pytest
 
+from clients import open_disk
 from harness import MIB, run_command, wait_until
 from loop_device import attach_loop_device
 from store_files import (
@@ -17,6 +19,7 @@ from store_files import (
     wait_for_reason,
     write_bytes_at,
 )
+from test_damaged_log_end import BLOCK_SIZE, expect_data
 
 
 def take_only_store(cluster):
@@ -30,23 +33,38 @@ def take_only_store(cluster):
     return disk, saved_path
 
 
+@contextlib.contextmanager
+def attach_blank_device(cluster, target):
+    """Yields the target's store_path, which links to the device."""
+    backing_file = create_sparse_file(cluster.scratch_directory / "device", 64 * MIB)
+    with attach_loop_device(backing_file) as device:
+        get_store_path(target).symlink_to(device)
+        try:
+            yield get_store_path(target)
+        finally:
+            cluster.kill_nodes()
+
+
+def copy_mebibytes(source_path, path, first, count):
+    range_arguments = [f"skip={first}", f"seek={first}", f"count={count}"]
+    run_command("dd", f"if={source_path}", f"of={path}", "bs=1M", "conv=notrunc,fsync",
+                *range_arguments)
+
+
 @pytest.mark.parametrize("is_device", [False, True])
 def test_store_that_is_written_in_place_is_opened_only_after_a_restart(cluster, is_device):
     disk, saved_path = take_only_store(cluster)
     target, path = cluster.targets[0], get_store_path(cluster.targets[0])
     with contextlib.ExitStack() as stack:
         if is_device:
-            backing_file = create_sparse_file(cluster.scratch_directory / "device", 64 * MIB)
-            path.symlink_to(stack.enter_context(attach_loop_device(backing_file)))
-            stack.callback(cluster.kill_nodes)
+            stack.enter_context(attach_blank_device(cluster, target))
         else:
             create_sparse_file(path, 64 * MIB)
         target.start_process()
         wait_for_reason(cluster, target, "an empty one is created")
-        copy_command = ["dd", f"if={saved_path}", f"of={path}", "bs=1M", "conv=notrunc,fsync"]
-        run_command(*copy_command, "count=48")
+        copy_mebibytes(saved_path, path, 0, 48)
         wait_for_reason(cluster, target, "restart the target once it is complete")
-        run_command(*copy_command, "skip=48", "seek=48")
+        copy_mebibytes(saved_path, path, 48, 16)
         assert path.read_bytes() == saved_path.read_bytes()
         target.restart_process()
         cluster.targets[1].start_process()
@@ -64,6 +82,62 @@ def test_file_is_opened_once_its_writer_has_closed_it(cluster):
         os.pwrite(file.fileno(), content[48 * MIB:], 48 * MIB)
     cluster.targets[1].start_process()
     assert_written_disk_is_intact(cluster, disk)
+
+
+def test_device_with_a_stalled_writer_is_not_opened(cluster):
+    """K1265."""
+    disk, saved_path = take_only_store(cluster)
+    target, content = cluster.targets[0], saved_path.read_bytes()
+    with attach_blank_device(cluster, target) as path:
+        copy_mebibytes(saved_path, path, 0, 48)
+        with path.open("r+b") as device:
+            target.start_process()
+            wait_for_reason(cluster, target, "open for writing")
+            os.pwrite(device.fileno(), content[48 * MIB:], 48 * MIB)
+            os.fsync(device.fileno())
+        assert path.read_bytes() == content
+        target.restart_process()
+        cluster.targets[1].start_process()
+        assert_written_disk_is_intact(cluster, disk)
+
+
+def test_device_that_is_written_during_the_start_is_not_opened(cluster):
+    """K1265. Its writer has exited before the check, so /proc does not show it."""
+    disk, saved_path = take_only_store(cluster)
+    target = cluster.targets[0]
+    with attach_blank_device(cluster, target) as path:
+        copy_mebibytes(saved_path, path, 0, 40)
+        for monitor in cluster.monitors:
+            monitor.kill_process()
+        target.start_process()
+        wait_until(lambda: "waits until the monitors accept" in target.read_log(), "it waits")
+        copy_mebibytes(saved_path, path, 40, 8)
+        for monitor in cluster.monitors:
+            monitor.start_process()
+        wait_for_reason(cluster, target, "restart the target once it is complete")
+        copy_mebibytes(saved_path, path, 48, 16)
+        assert path.read_bytes() == saved_path.read_bytes()
+        target.restart_process()
+        cluster.targets[1].start_process()
+        assert_written_disk_is_intact(cluster, disk)
+
+
+def test_writes_of_a_failed_recovery_do_not_count_as_a_copy(cluster):
+    """K1360. Each attempt rewrites the checkpoint roots, and then finds the damaged log."""
+    disk, target = cluster.create_disk(), cluster.targets[0]
+    blocks = [bytes([101 + index]) * BLOCK_SIZE for index in range(10)]
+    with open_disk(cluster.hosts[0], disk) as handle:
+        for index, block in enumerate(blocks):
+            handle.pwrite(block, index * BLOCK_SIZE, nbd.CMD_FLAG_FUA)
+        cluster.cut_power([target])
+    saved_path = get_store_path(target).rename(cluster.scratch_directory / "saved-store")
+    offsets = [saved_path.read_bytes().index(block) for block in blocks]
+    write_bytes_at(saved_path, offsets[5], b"\x5a" * (offsets[8] - offsets[5]))
+    with attach_blank_device(cluster, target) as path:
+        copy_mebibytes(saved_path, path, 0, 64)
+        target.start_process()
+        wait_until(lambda: "store_replaced" in target.read_log(), "the store is formatted")
+        expect_data(cluster, disk, b"".join(blocks))
 
 
 def test_store_that_is_truncated_under_a_writer_is_replaced(cluster):

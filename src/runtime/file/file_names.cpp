@@ -40,6 +40,34 @@ uint64_t read_written_sector_count(uint32_t major_number, uint32_t minor_number)
   return count;
 }
 
+// Skips the entries that this process may not read, or that vanish.
+std::vector<std::filesystem::path> list_directory(const std::filesystem::path& path) {
+  std::vector<std::filesystem::path> entries;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    entries.push_back(entry->path());
+  }
+  return entries;
+}
+
+// The permissions of a descriptor's link are its access mode. A stat() of the link's target could
+// block on an unrelated file system.
+bool has_writing_descriptor(const std::string& real_path) {
+  using std::filesystem::perms;
+  for (const std::filesystem::path& process : list_directory("/proc")) {
+    for (const std::filesystem::path& link : list_directory(process / "fd")) {
+      std::error_code error;
+      if (std::filesystem::read_symlink(link, error) == real_path &&
+          (std::filesystem::symlink_status(link, error).permissions() & perms::owner_write) !=
+              perms::none) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<FileAttributes> read_file_attributes(const std::string& path) {
@@ -67,8 +95,12 @@ Result<FileAttributes> read_file_attributes(const std::string& path) {
           is_device ? read_written_sector_count(file.stx_rdev_major, file.stx_rdev_minor) : 0};
 }
 
-// The kernel refuses a read lease while any process has the file open for writing.
+// The kernel refuses a read lease while any process has the file open for writing. A device has no
+// leases.
 bool has_writing_process(const std::string& path) {
+  if (const Result<FileAttributes> file = read_file_attributes(path); file && file->is_device) {
+    return has_writing_descriptor(file->real_path);
+  }
   const Result<FileDescriptor> file = open_descriptor(path, O_RDONLY | O_NONBLOCK);
   // An open during the lease sends a signal, and SIGURG is ignored by default.
   return file && ::fcntl(file->get(), F_SETSIG, SIGURG) == 0 &&

@@ -319,6 +319,11 @@ Task<Result<std::unique_ptr<Store>>> open_store(NodeContext context, TargetId ta
     co_return forward_error(prewriter_file);
   }
   auto log_segments = co_await find_log_segments(**file, *superblock);
+  if (options.check_before_writes) {
+    if (const Status status = options.check_before_writes(); !status) {
+      co_return forward_error(status);
+    }
+  }
   auto store = std::make_unique<GroupedStore>(context, *superblock, std::move(*file),
                                               std::move(*prewriter_file), std::move(group_loops),
                                               std::move(options));

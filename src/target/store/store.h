@@ -113,6 +113,9 @@ struct StoreRecoveryOptions {
   bool accepts_data_loss = false;
   ReadCounter read_counter;      // Optional.
   bool discards_writes = false;  // See read_only_store.h.
+  // Optional. Called on context.loop after a sync of the file and a read of every segment's header,
+  // before the first write. Its error ends the recovery.
+  std::function<Status()> check_before_writes;
 };
 
 inline constexpr uint64_t min_store_size = 4 * mebibyte;

@@ -2,7 +2,7 @@
 
 namespace fencevol {
 
-void CopyDetector::record_failed_attempt(bool is_blank) {
+void CopyDetector::record_attempt(bool is_blank) {
   const Result<FileAttributes> file = context_.runtime.inspect_file(context_.node.store_path);
   if (!file || !is_previous_file(*file)) {
     first_file_ = file ? std::optional(*file) : std::nullopt;
@@ -17,23 +17,29 @@ bool CopyDetector::is_previous_file(const FileAttributes& file) const {
 }
 
 // Nothing shows the end of a copy to a device, or of one by several programs in turn.
-Status CopyDetector::check_copy_is_complete() const {
+Status CopyDetector::check_is_unwritten() const {
   const std::string& path = context_.node.store_path;
   const Result<FileAttributes> file = context_.runtime.inspect_file(path);
   if (file && is_previous_file(*file) &&
       (file->is_device ? file->written_sector_count > first_file_->written_sector_count
                        : was_blank_)) {
     return make_error(ErrorCode::outdated,
-                      "another program has written {} while the target waited, so it may be an "
+                      "another program has written {} since the target started, so it may be an "
                       "incomplete copy; restart the target once it is complete",
                       path);
   }
-  if (context_.runtime.is_open_for_writing(path)) {
+  return {};
+}
+
+Status CopyDetector::check_copy_is_complete() const {
+  const std::string& path = context_.node.store_path;
+  Status status = check_is_unwritten();
+  if (status && context_.runtime.is_open_for_writing(path)) {
     return make_error(ErrorCode::outdated,
                       "another program has {} open for writing, so it may be an incomplete copy",
                       path);
   }
-  return {};
+  return status;
 }
 
 }  // namespace fencevol

@@ -12,13 +12,16 @@ class CopyDetector {
  public:
   explicit CopyDetector(const NodeContext& context) : context_(context) {}
 
-  // Called after each failed attempt. `is_blank`: the path has no store, and is no former one.
-  void record_failed_attempt(bool is_blank);
-  // This process has written the store.
+  // Called after an attempt has claimed the store, so that no write of an earlier process is in
+  // flight. `is_blank`: the path has no store, and is no former one.
+  void record_attempt(bool is_blank);
+  // This process has written the store, or is about to.
   void forget_attempts() { first_file_.reset(); }
   // Called when a store has been found, while this process does not have it open. Fails with
   // ErrorCode::outdated.
   Status check_copy_is_complete() const;
+  // The part of that check that also works while this process has the store open.
+  Status check_is_unwritten() const;
 
  private:
   bool is_previous_file(const FileAttributes& file) const;

@@ -82,7 +82,7 @@ Task<StoreOpener::OpenResult> StoreOpener::wait_for_store() {
     if (!is_final) {
       first_failure_time_ = first_failure_time_.value_or(start_time);
       report_failure(store.error());
-      copy_detector_.record_failed_attempt(fault_ == Fault::blank);
+      copy_detector_.record_attempt(fault_ == Fault::blank);
       const bool is_format_due = is_replaceable() && !may_be_misread(start_time);
       if (is_format_due) {
         co_await confirm_serving_peers();
@@ -161,6 +161,9 @@ Task<Status> StoreOpener::load_parameters(bool accepts_data_loss) {
 // An open store is written to, and that of a refused target must stay as it is.
 Task<> StoreOpener::wait_for_admission() {
   std::optional<RefusedStoreServer> server;
+  if (!is_accepted_ && !is_forced_) {
+    log_info("the opening of the store waits until the monitors accept this target");
+  }
   while (!is_accepted_ && !is_forced_) {
     if (was_rejected_ && !server) {
       server.emplace(context_, get_shard_count());
@@ -173,6 +176,7 @@ Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data
   if (const Status status = co_await load_parameters(accepts_data_loss); !status) {
     co_return forward_error(status);
   }
+  copy_detector_.record_attempt(false);
   co_await wait_for_admission();
   if (const Status status = copy_detector_.check_copy_is_complete(); !status) {
     co_return forward_error(status);
@@ -200,8 +204,14 @@ Task<StoreOpener::OpenResult> StoreOpener::open_existing_store(bool accepts_data
   const DurablePositionQuery query_positions = [this](Callback<KnownPositions> done) {
     tasks_.spawn(find_durable_positions(), std::move(done));
   };
-  co_return co_await open_store(context_, member_.get_target_id(), std::move(loops),
-                                {query_positions, accepts_data_loss, read_counter_});
+  const auto check_before_writes = [this] {
+    return copy_detector_.check_is_unwritten().map([this] { copy_detector_.forget_attempts(); });
+  };
+  const StoreRecoveryOptions options{.query_positions = query_positions,
+                                     .accepts_data_loss = accepts_data_loss,
+                                     .read_counter = read_counter_,
+                                     .check_before_writes = check_before_writes};
+  co_return co_await open_store(context_, member_.get_target_id(), std::move(loops), options);
 }
 
 // A marker is written before its position is acknowledged, but another machine may have used the
