@@ -24,7 +24,7 @@ the old stamp could show another disk's bytes after `force`. Dropping the extent
 stores the blocks that differ as lost, and installs the source's stamps at once. An equal block is valid under those stamps, whoever wrote it. Storing `unknown_stamp` for each
 rewritten extent was not built: a full copy counts every extent as rewritten, so one changed block would cost 256. Sending the checksums with every stamp block would add up to 650 KB to each.
 
-**Limit.** While the targets convert their checksums after an upgrade, equal blocks can differ in them, and count as outdated.
+**Limit.** While the targets convert their checksums after an upgrade, equal blocks can differ in them; see [K1224](K1224-stamps-during-a-conversion.md).
 
 **Tests.** `test_forced_joiner_with_unreadable_stamps_keeps_its_current_blocks`, `UnknownStamps` and `UnreadableStamps`.
 With the default shards, the copy has not reached every shard's stamps when the source dies. Those extents are then reported as lost

@@ -486,6 +486,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1268](K1268-damage-after-a-spares-assignment.md): A replaced target had the only intact copy of a block, and could not supply it
 - [K1265](K1265-start-during-a-copy-to-a-device.md): A target that was started during a copy to its device opened the incomplete store
 - [K1360](K1360-own-writes-count-as-a-copy.md): A damaged store on a block device was never replaced
+- [K1224](K1224-stamps-during-a-conversion.md): A joiner gave up intact blocks during the conversion of its checksums
 - [K1330](K1330-crashing-target-is-never-replaced.md): A target that exited during each opening was never replaced
 - [K1331](K1331-resynced-target-cannot-serve-alone.md): After a cold start with a blank target, that target could not serve alone
 - [K1332](K1332-downgrade-keeps-a-drain.md): Going back to 0.3.0 keeps a target drained for a spare (open)

@@ -345,6 +345,13 @@ void BackupSession::drop_restamped_extents(const CopyBlocks& copy) {
   });
 }
 
+template <class Reply>
+Task<Result<Reply>> BackupSession::call_source(PeerRequest request) {
+  return call_peer<Reply>(core_.context.loop,
+                          get_peer_endpoint(*core_.view, core_.shard, core_.get_entry().primary),
+                          std::move(request), probe_timeout_count * core_.timeouts.get_timeout());
+}
+
 // Resumes the requests afterwards, never inside the call.
 Task<> BackupSession::invalidate_outdated_blocks(std::vector<ExtentIndex> extents, Lsn source_lsn) {
   co_await await_callback([this](auto done) { core_.context.loop.post(std::move(done)); });
@@ -356,24 +363,44 @@ Task<> BackupSession::invalidate_outdated_blocks(std::vector<ExtentIndex> extent
     rest = rest.subspan(batch.size());
     const FetchChecksums request{{batch.begin(), batch.end()},
                                  {core_.get_entry().epoch, source_lsn}};
-    const Endpoint source = get_peer_endpoint(*core_.view, core_.shard, core_.get_entry().primary);
-    Result<FetchedChecksums> reply = co_await call_peer<FetchedChecksums>(
-        core_.context.loop, source, request, probe_timeout_count * core_.timeouts.get_timeout());
-    if (!reply) {
-      error_ = reply.error();
+    Result<FetchedChecksums> reply = co_await call_source<FetchedChecksums>(request);
+    Status status = reply ? Status() : forward_error(reply);
+    for (size_t index = 0; status && index < batch.size(); ++index) {
+      status = co_await invalidate_outdated_blocks_of_extent(
+          batch[index], reply->extents[batch[index]], source_lsn);
+    }
+    if (!status) {
+      error_ = status.error();
       core_.schedule_update();
       co_return;
     }
-    for (const ExtentIndex extent : batch) {
-      const BlockMask outdated =
-          find_outdated_blocks(store_.get_checksums(extent), reply->extents[extent]);
-      if (!outdated.is_empty()) {
-        increment_counter<"replication.outdated_blocks_invalidated">();
-        store_.install_blocks({extent, outdated}, {}, outdated, source_lsn);
-      }
-    }
   }
   resume_requests();
+}
+
+// The source's data is compared instead of this store's, whose reads may be failing.
+Task<Status> BackupSession::invalidate_outdated_blocks_of_extent(ExtentIndex extent,
+                                                                 BlockChecksums source_checksums,
+                                                                 Lsn source_lsn) {
+  BlockMask outdated = find_outdated_blocks(store_.get_checksums(extent), source_checksums);
+  if (!outdated.is_empty() && !store_.is_converted()) {
+    BlockMask unchanged;
+    for (const auto& [offset, checksum] : source_checksums) {
+      unchanged.set(offset);
+    }
+    const Result<FetchedBlocks> copies =
+        co_await call_source<FetchedBlocks>(FetchBlocks{{extent, outdated & unchanged}});
+    if (!copies) {
+      co_return forward_error(copies);
+    }
+    outdated -= adopt_matching_blocks(store_, extent, *copies);
+    co_await await_callback([this](auto done) { store_.wait_until_durable(std::move(done)); });
+  }
+  if (!outdated.is_empty()) {
+    increment_counter<"replication.outdated_blocks_invalidated">();
+    store_.install_blocks({extent, outdated}, {}, outdated, source_lsn);
+  }
+  co_return {};
 }
 
 Status BackupSession::copy_blocks(const CopyBlocks& copy) {

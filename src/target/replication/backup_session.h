@@ -62,7 +62,12 @@ class BackupSession {
   Status reserve_quota(uint64_t block_count);
   Status reserve_copy_quota(const CopyBlocks& copy);
   void drop_restamped_extents(const CopyBlocks& copy);
+  template <class Reply>
+  Task<Result<Reply>> call_source(PeerRequest request);
   Task<> invalidate_outdated_blocks(std::vector<ExtentIndex> extents, Lsn source_lsn);
+  Task<Status> invalidate_outdated_blocks_of_extent(ExtentIndex extent,
+                                                    BlockChecksums source_checksums,
+                                                    Lsn source_lsn);
   void report_progress_when_durable();
   void advance_commit(Lsn committed_lsn);
   void send_acknowledgement();

@@ -114,6 +114,72 @@ TEST_P(UnknownStamps, DropNoExtentAndInvalidateTheOutdatedBlocks) {
 
 INSTANTIATE_TEST_SUITE_P(, UnknownStamps, testing::Bool());
 
+// Gives the store another key, so that its next start converts every checksum to that of the view.
+void restart_with_other_checksum_key(TestCluster& cluster, size_t target) {
+  Simulator& simulator = cluster.get_simulator();
+  SimulatedProcess& process = simulator.start_process(cluster.get_machine(target).get_name());
+  const NodeContext context = process.get_context();
+  Store& store = process.adopt_object(
+      simulator.run_task(open_store(context, static_cast<TargetId>(target), {&context.loop}))
+          .value());
+  ASSERT_TRUE(simulator.run_task(store.set_checksum_key(1)));
+  ShardStore& shard = store.get_shard(ShardId{data_shard});
+  ASSERT_TRUE(cluster.wait_until([&] { return shard.is_converted(); }));
+  cluster.run_for(1s);  // The checkpoint ends.
+  process.kill_process();
+  // Both copies of this block are unreadable, so the conversion stays in its extent for 10 s.
+  cluster.make_block_unreadable(0, data_shard, 0);
+  cluster.make_block_unreadable(1, data_shard, 0);
+  cluster.start_target(target);
+}
+
+// K1224. The parameter is the target that converts its checksums; target 0 is the joiner.
+class UnknownStampsDuringAConversion : public testing::TestWithParam<size_t> {};
+
+TEST_P(UnknownStampsDuringAConversion, InvalidateOnlyTheChangedBlocks) {
+  constexpr uint32_t extent_count = 4;
+  constexpr BlockIndex stamp_block = first_stamp_extent * blocks_per_extent;
+  constexpr ExtentIndex last_extent = extent_count - 1;
+  TestCluster cluster(make_idle_options(extent_count, 256 * mebibyte));
+  write_blocks(cluster, stamp_block, 1);
+  write_blocks(cluster, 0, extent_count * blocks_per_extent);
+  cluster.run_for(1s);
+  cluster.kill_target(GetParam());
+  ASSERT_NO_FATAL_FAILURE(restart_with_other_checksum_key(cluster, GetParam()));
+  ASSERT_TRUE(cluster.wait_until_healthy());
+
+  // The source counts every block of an extent as changed after an old disk.
+  SimulatedDisk& disk = cluster.get_machine(0).get_disk();
+  const DiskSnapshot old_disk = disk.take_snapshot();
+  for (const uint32_t offset : {1, 2}) {
+    write_blocks(cluster, last_extent * blocks_per_extent + offset, 1);
+    cluster.run_for(200ms);
+  }
+  exclude_target_0(cluster);
+  cluster.get_machine(0).cut_power();
+  disk.restore_snapshot(old_disk);
+  cluster.corrupt_block(0, data_shard, stamp_block);
+  write_blocks(cluster, stamp_block, 1);
+  cluster.get_network()
+      .get_link(cluster.get_machine(1), cluster.get_machine(0))
+      .conditions.bytes_per_second = 4 * mebibyte;
+
+  const uint64_t invalidated_count = get_counter("replication.outdated_blocks_invalidated");
+  cluster.start_target(0);
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return get_counter("replication.outdated_blocks_invalidated") > invalidated_count; }));
+  cluster.kill_target(1);
+  cluster.run_for(100ms);
+  const Result<FetchedBlocks> blocks = cluster.get_simulator().run_task(call_peer<FetchedBlocks>(
+      cluster.get_process(0).get_context().loop,
+      get_peer_endpoint(cluster.get_view(), ShardId{data_shard}, TargetId{0}),
+      FetchBlocks{{last_extent, BlockMask::make_full()}}, 1s));
+  ASSERT_TRUE(blocks) << blocks.error().message;
+  EXPECT_EQ(blocks->mapped.count_blocks(), blocks_per_extent - 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(, UnknownStampsDuringAConversion, testing::Values(0, 1));
+
 // Target 0 has saved a stamp block, and is paused.
 class UnreadableStamps : public testing::Test {
  protected:

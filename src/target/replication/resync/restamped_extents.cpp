@@ -104,6 +104,10 @@ Result<PeerReply> list_unchanged_checksums(const ShardStore& store, const FetchC
                       "cannot list the checksums of {} extents at {}/{}", request.extents.size(),
                       request.position.epoch, request.position.lsn);
   }
+  if (!store.get_digest()) {
+    return make_error(ErrorCode::busy,
+                      "the stamps cannot be compared until the source has converted its checksums");
+  }
   FetchedChecksums reply;
   for (const ExtentIndex extent : request.extents) {
     const BlockMask changed = store.get_changed_blocks(extent, request.position.lsn);
@@ -111,6 +115,26 @@ Result<PeerReply> list_unchanged_checksums(const ShardStore& store, const FetchC
                   [&changed](const auto& entry) { return changed.test(entry.first); });
   }
   return reply;
+}
+
+BlockMask adopt_matching_blocks(ShardStore& store, ExtentIndex extent,
+                                const FetchedBlocks& copies) {
+  BlockMask matching;
+  if (copies.data.size() != size_t{copies.mapped.count_blocks()} * block_size) {
+    return matching;
+  }
+  ByteView remaining = copies.data;
+  copies.mapped.for_each_block([&](uint32_t offset) {
+    const BlockIndex block = extent * blocks_per_extent + offset;
+    const ByteView data = remaining.first(block_size);
+    remaining = remaining.subspan(block_size);
+    if (store.has_keyed_checksum_of(block, data) ||
+        (store.has_crc_from_before(block, data, std::numeric_limits<Lsn>::max()) &&
+         store.repair_block(block, data))) {
+      matching.set(offset);
+    }
+  });
+  return matching;
 }
 
 BlockMask find_outdated_blocks(const BlockChecksums& own, const BlockChecksums& source) {

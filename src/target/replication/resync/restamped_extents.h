@@ -31,8 +31,13 @@ struct StampComparison {
 // On the joiner. `old_stamps` covers add_stamp_mirrors(copy.blocks.mask).
 StampComparison compare_stamps(const CopyBlocks& copy, const StoreReadResult& old_stamps);
 
-// On the source.
+// On the source. Fails until its conversion has tried every block, because the joiner cannot tell a
+// checksum of an earlier kind from that of other data.
 Result<PeerReply> list_unchanged_checksums(const ShardStore& store, const FetchChecksums& request);
+
+// On a joiner whose checksums can be of an earlier kind. Returns the blocks of `copies` that match
+// them. A CRC32C proves no equality, so the copy replaces such a block.
+BlockMask adopt_matching_blocks(ShardStore& store, ExtentIndex extent, const FetchedBlocks& copies);
 
 // On the joiner. Returns the blocks of `own` that `source` lacks, or has with another checksum.
 BlockMask find_outdated_blocks(const BlockChecksums& own, const BlockChecksums& source);
