@@ -295,7 +295,9 @@ def test_replaced_target_supplies_a_block_that_its_peer_cannot_read(unstarted_cl
     """K1268. The spare loses its store, so that the damage precedes its resync."""
     cluster = unstarted_cluster
     cluster.start_cluster(settings=[*SETTINGS, "target.cache_size=0"])
-    peer, replaced = cluster.targets
+    cluster.reopen_cluster("--spares", 1)
+    (peer, replaced), (spare,) = cluster.targets, cluster.spares
+    spare.pause_process()
     disk = cluster.create_disk(is_shared=True)
     old_block, new_block, unchanged_block = (os.urandom(BLOCK_SIZE) for _ in range(3))
     with open_disk(cluster.hosts[0], disk) as writer:
@@ -308,7 +310,7 @@ def test_replaced_target_supplies_a_block_that_its_peer_cannot_read(unstarted_cl
         writer.pwrite(new_block, BLOCK_SIZE, nbd.CMD_FLAG_FUA)
     cluster.hosts[0].restart_process()
     store_hash = hash_store(replaced)
-    spare = start_new_spare(cluster)
+    spare.resume_process()
     wait_for_targets(cluster, ["target-0", "spare-0"])
     cluster.cut_power([spare])
     get_store_path(spare).with_suffix(".link").unlink()
@@ -330,6 +332,7 @@ def test_replaced_target_supplies_a_block_that_its_peer_cannot_read(unstarted_cl
     assert hash_store(replaced) == store_hash
 
     cluster.cut_power([peer, spare])
+    cluster.wait_for_health("unavailable")
     cluster.wait_for_state(spare, "down")
     cluster.run_cli("force", replaced.name, "--accept-data-loss")
 

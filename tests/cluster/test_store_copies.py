@@ -14,6 +14,7 @@ from store_files import (
     assert_written_disk_is_intact,
     create_sparse_file,
     create_written_disk,
+    find_block_offset,
     get_store_path,
     stop_second_target,
     wait_for_reason,
@@ -131,7 +132,7 @@ def test_writes_of_a_failed_recovery_do_not_count_as_a_copy(cluster):
             handle.pwrite(block, index * BLOCK_SIZE, nbd.CMD_FLAG_FUA)
         cluster.cut_power([target])
     saved_path = get_store_path(target).rename(cluster.scratch_directory / "saved-store")
-    offsets = [saved_path.read_bytes().index(block) for block in blocks]
+    offsets = [find_block_offset(saved_path, block) for block in blocks]
     write_bytes_at(saved_path, offsets[5], b"\x5a" * (offsets[8] - offsets[5]))
     with attach_blank_device(cluster, target) as path:
         copy_mebibytes(saved_path, path, 0, 64)

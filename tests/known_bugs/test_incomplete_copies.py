@@ -6,7 +6,9 @@ from test_store_copies import attach_blank_device, copy_mebibytes, take_only_sto
 
 
 @expect_bug("K1265")
-def test_device_is_not_opened_between_two_runs_of_its_copy(cluster):
+def test_device_is_not_opened_between_two_runs_of_its_copy(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster()
     _, saved_path = take_only_store(cluster)
     target = cluster.targets[0]
     with attach_blank_device(cluster, target) as path:
