@@ -35,7 +35,8 @@ class HeartbeatTargetMember final : public TargetMember {
   explicit HeartbeatTargetMember(const NodeContext& context)
       : target_(find_target_id(context)),
         boot_id_(load_boot_id(context)),
-        lease_(std::make_shared<RenewableLease>(HostEpoch{})),
+        lease_(
+            std::make_shared<RenewableLease>(HostEpoch{}, [this] { client_.request_heartbeat(); })),
         heartbeat_context_(context.with_loop(context.runtime.create_loop("heartbeat"))),
         client_(context,
                 {TargetHeartbeat{.target = target_,

@@ -10,6 +10,7 @@
 #include "cli/pair_set.h"
 #include "cluster/name_messages.h"
 #include "host/disk/catalog/disk_name.h"
+#include "runtime/loop/concurrency.h"
 
 namespace fencevol {
 namespace {
@@ -126,20 +127,27 @@ Task<Status> check_no_snapshots(AdminContext pair) {
   co_return snapshots.map([](const auto&) {});
 }
 
-// Attempts every disk, and returns the first error.
-Task<Status> move_disks(AdminContext context, std::vector<DiskInfo> disks, PairIndex destination,
-                        TimePoint deadline) {
-  std::vector<Error> errors;
-  for (const DiskInfo& disk : disks) {
-    const Duration timeout = deadline - context.loop.get_time();
-    if (timeout <= Duration{}) {
-      break;
-    }
-    const Status status = co_await move_disk(context, disk.name, destination, timeout);
+// Adds its error to `errors`, and succeeds.
+Task<Status> attempt_move(AdminContext context, std::string name, PairIndex destination,
+                          TimePoint deadline, std::vector<Error>& errors) {
+  if (const Duration timeout = deadline - context.loop.get_time(); timeout > Duration{}) {
+    const Status status = co_await move_disk(context, name, destination, timeout);
     if (!status && status.error().code != ErrorCode::not_found) {  // It may have been deleted.
       print_note(errors.emplace_back(status.error()).message);
     }
   }
+  co_return {};
+}
+
+// Attempts every disk, and returns the first error.
+Task<Status> move_disks(AdminContext context, std::vector<DiskInfo> disks, PairIndex destination,
+                        TimePoint deadline) {
+  std::vector<Error> errors;
+  // One move copies while the other waits for the monitors.
+  constexpr size_t move_concurrency = 2;
+  std::ignore = co_await for_each_index(disks.size(), move_concurrency, [&](uint64_t index) {
+    return attempt_move(context, disks[index].name, destination, deadline, errors);
+  });
   if (!errors.empty()) {
     co_return make_error(errors.front().code, "{} of {} disks have not moved; repeat the command",
                          errors.size(), disks.size());

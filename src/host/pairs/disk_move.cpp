@@ -22,9 +22,10 @@ constexpr Duration first_pause_timeout = 50ms;
 constexpr int max_pause_count = 8;
 constexpr Duration drain_poll_interval = 100us;
 constexpr Duration max_drain_poll_interval = 10ms;
-constexpr Duration floor_poll_interval = 5ms;
-// The monitors learn a position from the next heartbeat of its primary.
-constexpr Duration floor_request_interval = 50ms;
+constexpr Duration min_floor_poll_interval = 100us;
+constexpr Duration max_floor_poll_interval = 5ms;
+// The view of one request makes the primaries report their positions, and the next saves them.
+constexpr Duration min_floor_request_interval = 500us;
 
 Task<Status> wait_for_stop(PairTable& pairs) {
   while (!pairs.is_stopping()) {
@@ -41,20 +42,22 @@ Task<Status> run_until_stop(PairTable& pairs, Task<Status> task) {
 }
 
 Task<Status> poll_floors(EventLoop& loop, SideHandle& side, HostReport positions) {
+  const TimePoint start_time = loop.get_time();
   while (const MoveSide* current = side.get_side()) {
     if (have_floors_reached(current->get_volume().get_view(), positions)) {
       co_return Status();
     }
-    co_await sleep_for(loop, floor_poll_interval);
+    co_await sleep_for(loop, std::clamp((loop.get_time() - start_time) / 8, min_floor_poll_interval,
+                                        max_floor_poll_interval));
   }
   co_return side.check_epoch();
 }
 
 // It never ends. If its requests have no effect, the floors still follow within seconds.
 Task<Status> request_floors(PairTable& pairs, PairIndex pair) {
-  for (Duration interval = floor_request_interval;; interval += interval / 4) {
-    co_await sleep_for(pairs.get_context().loop, interval);
+  for (Duration interval = min_floor_request_interval;; interval += interval / 2) {
     std::ignore = co_await pairs.get_filter_writer(pair).request_floors();
+    co_await sleep_for(pairs.get_context().loop, interval);
   }
 }
 

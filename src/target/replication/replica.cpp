@@ -11,6 +11,16 @@ namespace {
 // Of target_timeout: 7 ms by default, which is below every threshold of the slow-target rules.
 constexpr int probed_write_divisor = 100;
 
+// I26: a move requests views that change nothing else until the floors have reached its commits.
+// They follow only the primaries' reports, which must not wait for the next heartbeat_interval.
+bool may_be_floor_request(const View& previous, const View& next, PairIndex pair) {
+  const bool has_other_pairs = pair != PairIndex{} || !next.added_targets.empty();
+  return has_other_pairs &&
+         std::ranges::equal(previous.shards, next.shards, {}, &ShardEntry::revision,
+                            &ShardEntry::revision) &&
+         previous.hosts == next.hosts;
+}
+
 }  // namespace
 
 Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
@@ -83,6 +93,8 @@ void Replica::adopt_view(ViewPointer view) {
     return;
   }
   const ViewPointer previous_view = std::exchange(core_.view, std::move(view));
+  has_floor_request_ |= previous_view && may_be_floor_request(*previous_view, *core_.view,
+                                                              core_.context.cluster.pair);
   const ShardEntry* previous = previous_view ? &previous_view->get_shard(core_.shard) : nullptr;
   if (previous_view && previous_view->get_preferred_primary(core_.shard) !=
                            core_.view->get_preferred_primary(core_.shard)) {
@@ -420,8 +432,13 @@ void Replica::publish_report() {
   if (core_.is_stopping && report.change && report.change->kind != ShardChangeKind::hand_over) {
     report.change.reset();
   }
+  const bool is_floor_behind = std::exchange(has_floor_request_, false) && primary_ &&
+                               report.committed_position > core_.get_entry().committed_floor;
   core_.statistics.report = report;
   core_.member.set_shard_report(std::move(report));
+  if (is_floor_behind) {
+    core_.member.get_lease().request_heartbeat();
+  }
 }
 
 void Replica::shut_down(Callback<> done) {

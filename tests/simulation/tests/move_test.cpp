@@ -470,13 +470,29 @@ TEST_P(OldDestination, CopyWithoutItsHeaderDoesNotBecomeTheDisk) {
   ASSERT_TRUE(
       simulator.run_until([&] { return named_counter<"move.pause_started"> > pause_count; }, 10s));
   copy_stores();
-  ASSERT_NO_FATAL_FAILURE(wait_for_commit());
-  simulator.run_for(20ms);
+  // The source has committed, and the settlement has not yet waited for the floors.
+  const uint64_t settled_count = named_counter<"move.settled">;
+  ASSERT_TRUE(
+      simulator.run_until([&] { return named_counter<"move.settled"> > settled_count; }, 10s));
   restart_with_old_stores();
   std::ignore = list_disks(destination);
   simulator.run_for(20s);
   EXPECT_TRUE(list_disks(destination).empty());
   verify_disk();
+}
+
+// K1267: each of a move's two waits for the floors took until the primaries' next heartbeats.
+TEST_P(SingleMove, WaitsForNoPeriodicHeartbeat) {
+  constexpr int move_count = 10;
+  const CreateDisksRequest creation{{"idle"}, mebibyte, DiskPolicy::single_writer};
+  ASSERT_TRUE(simulator.run_task(send_request(0, creation, PairIndex{})));
+  const Duration start_time = cluster.get_time();
+  for (int index = 0; index < move_count; ++index) {
+    const MoveDiskRequest request{"idle", index % 2 == 0 ? destination : PairIndex{}};
+    ASSERT_TRUE(simulator.run_task(send_request(0, request)));
+  }
+  EXPECT_LT((cluster.get_time() - start_time) / move_count / 1us,
+            Settings{}.heartbeat_interval / 1us);
 }
 
 // K1300: a target of the destination fails between the commit and the activation.
