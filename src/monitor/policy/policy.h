@@ -78,7 +78,7 @@ struct TargetTimers {
   std::optional<size_t> in_sync_count;
   std::optional<bool> was_opening;
   uint32_t replacement_count = 0;
-  // Whose opening has postponed the replacement, since this node last had an open store.
+  // Whose opening has postponed the replacement, since a resync last made progress.
   std::optional<Incarnation> postponing_process;
   ConditionTimer slowness;
   ConditionTimer recovery;  // From TargetEntry::slow_part.

@@ -51,8 +51,10 @@ bool is_resync_progressing(const ShardReport& report) {
           report.resync_duration >= min_progressing_resync_duration);
 }
 
-// Whether `target` lacks current data that its peer has, and is not getting it.
-bool has_failed(const View& view, const Evidence& evidence, TargetId id) {
+// Whether `target` lacks current data that its peer has, and is not getting it. With
+// `ignores_resync`, a resync does not count as getting it.
+bool has_failed(const View& view, const Evidence& evidence, TargetId id,
+                bool ignores_resync = false) {
   const TargetEntry& entry = view.get_target(id);
   const TargetEvidence& target = evidence.get_target(id);
   const auto is_sole_copy = [id](const ShardEntry& shard) {
@@ -68,31 +70,53 @@ bool has_failed(const View& view, const Evidence& evidence, TargetId id) {
       target.get_disk_stall() >= min_reported_disk_stall) {
     return !view.is_in_any_sync_set(id);
   }
-  return std::ranges::none_of(target.get_reports(), is_resync_progressing) &&
+  return (ignores_resync || std::ranges::none_of(target.get_reports(), is_resync_progressing)) &&
          is_served_by_peer(view, evidence, id,
                            [](const ShardReport& report) { return !report.is_preparing_resync; });
+}
+
+bool has_lasting_resync(const TargetEvidence& target) {
+  return target.is_recent &&
+         std::ranges::any_of(target.get_reports(), [](const ShardReport& report) {
+           return report.role == ReplicaRole::resyncing &&
+                  report.resync_duration >= min_progressing_resync_duration;
+         });
+}
+
+// Until a resync has made progress, only one process gets time for its start, because a target
+// that crashes during or after each opening would otherwise postpone its replacement indefinitely.
+bool is_repeated_start(const TargetEvidence& target, const TargetTimers& timers) {
+  return timers.postponing_process && timers.postponing_process != target.get_incarnation();
 }
 
 // The end of an opening counts, but not its start, which a target that exits can repeat for ever.
 bool record_progress(const View& view, const Evidence& evidence, TargetId id,
                      TargetTimers& timers) {
+  const TargetEvidence& target = evidence.get_target(id);
   const size_t count = std::ranges::count_if(
       view.shards, [id](const ShardEntry& shard) { return shard.is_in_sync(id); });
-  const StoreReport* store = evidence.get_target(id).find_store_report();
-  const bool was_opening =
-      std::exchange(timers.was_opening, is_opening_store(evidence.get_target(id))).value_or(false);
-  return count > std::exchange(timers.in_sync_count, count).value_or(count) ||
-         (was_opening && store != nullptr && store->state == StoreState::open);
+  const bool has_joined = count > std::exchange(timers.in_sync_count, count).value_or(count);
+  const uint32_t replacement_count = view.get_target(id).replacement_count;
+  if (std::exchange(timers.replacement_count, replacement_count) != replacement_count ||
+      has_joined || view.is_fully_in_sync(id) || has_lasting_resync(target)) {
+    timers.postponing_process.reset();
+  }
+  const StoreReport* store = target.find_store_report();
+  const bool has_opened =
+      std::exchange(timers.was_opening, is_opening_store(target)).value_or(false) &&
+      store != nullptr && store->state == StoreState::open && !is_repeated_start(target, timers);
+  if (has_opened) {
+    timers.postponing_process = target.get_incarnation();
+  }
+  return has_joined || has_opened;
 }
 
-// Only one process postpones a due replacement, because a target that exits during each opening
-// would otherwise postpone it indefinitely.
 bool postpone_replacement(const TargetEvidence& target, TargetTimers& timers) {
-  if (!is_opening_store(target)) {
+  if (!is_opening_store(target) || is_repeated_start(target, timers)) {
     return false;
   }
-  timers.postponing_process = timers.postponing_process.value_or(target.get_incarnation());
-  return timers.postponing_process == target.get_incarnation();
+  timers.postponing_process = target.get_incarnation();
+  return true;
 }
 
 bool may_replace(const View& view, const Evidence& evidence, TargetId target,
@@ -177,7 +201,8 @@ void apply_spare_rules(PolicyRound& round) {
     const TargetEntry& entry = round.view.get_target(target);
     TargetTimers& timers = round.timers.targets[index];
     const bool is_failed = !record_progress(round.view, round.evidence, target, timers) &&
-                           has_failed(round.view, round.evidence, target);
+                           has_failed(round.view, round.evidence, target,
+                                      is_repeated_start(round.evidence.get_target(target), timers));
     const Duration duration = timers.failure.update(is_failed, round.evidence.now);
     const Duration delay = std::max(round.settings.spare_delay, round.settings.target_timeout);
     const bool has_spare =
@@ -191,12 +216,6 @@ void apply_spare_rules(PolicyRound& round) {
     if (duration >= delay / 2 && has_spare) {
       state =
           duration >= delay ? ReplacementState::due : std::max(state, ReplacementState::planned);
-    }
-    const StoreReport* store = round.evidence.get_target(target).find_store_report();
-    if (std::exchange(timers.replacement_count, entry.replacement_count) !=
-            entry.replacement_count ||
-        (store != nullptr && store->state == StoreState::open)) {
-      timers.postponing_process.reset();
     }
     if (state == ReplacementState::due &&
         postpone_replacement(round.evidence.get_target(target), timers)) {

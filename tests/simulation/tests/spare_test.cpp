@@ -154,6 +154,24 @@ TEST_P(ScriptedSpares, ReplaceNoTargetThatReturnsInTime) {
   EXPECT_TRUE(list_assigned_spares().empty());
 }
 
+// K1361. Each process runs for half of spare_delay, and does not reach its peer.
+TEST_P(ScriptedSpares, ReplaceATargetThatCrashesAfterEachOpening) {
+  ClusterNode& target = cluster.get_node(Role::target, 1);
+  target.process->kill_process();
+  Link& link =
+      simulator.get_network().get_link(cluster.get_node(Role::target, 0).machine, target.machine);
+  link.refuses_connections = true;
+  target.machine.get_disk().set_conditions({.min_latency = 5ms, .max_latency = 5ms});
+  for (int count = 0; count < 30 && list_assigned_spares().empty(); ++count) {
+    simulator.run_for(100ms);
+    cluster.start_node(target);
+    simulator.run_for(1s);
+    target.process->kill_process();
+  }
+  EXPECT_EQ(get_view(0).targets[1].replaced_names, std::vector<std::string>{"target-1"});
+  verify_pairs();
+}
+
 TEST_P(ScriptedSpares, ReplaceATargetWhoseDiskStaysSlow) {
   cluster.get_node(Role::target, 0)
       .machine.get_disk()
