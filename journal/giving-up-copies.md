@@ -42,7 +42,7 @@ Dropping that requirement only for such disks would have left the name taken unt
 header from the second step, so it can lack only the activation, and `force` then keeps the copy as `NAME.unverified-*`.
 
 To get the floors early, the host sends an empty addition to the name filter, and the monitors put the current floors into each view that changes the filter.
-A new request would have needed a new wire version.
+A new request would have needed a new wire version. [K1267](bugs/K1267-slow-moves.md) later shortened these waits.
 
 ## Cost
 

@@ -487,6 +487,12 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1265](K1265-start-during-a-copy-to-a-device.md): A target that was started during a copy to its device opened the incomplete store
 - [K1360](K1360-own-writes-count-as-a-copy.md): A damaged store on a block device was never replaced
 - [K1224](K1224-stamps-during-a-conversion.md): A joiner gave up intact blocks during the conversion of its checksums
+- [K1267](K1267-slow-moves.md): `pair remove` moved 3 small disks a second
+- [K1361](K1361-crash-after-each-opening.md): A target that crashed after each opening was never replaced
+- [K1220](K1220-accepted-data-of-another-disk.md): `--accept-unverified` can show another tenant's data
+- [K1223](K1223-both-names-of-a-store-are-deleted.md): The only current store is destroyed after the deletion of both its names
+- [K1264](K1264-foreign-store-at-the-first-start.md): A target's first start after an upgrade accepts another volume's store
+- [K1269](K1269-no-witness-of-a-move.md): A former target serves old data if no running node knows of its replacement
 - [K1330](K1330-crashing-target-is-never-replaced.md): A target that exited during each opening was never replaced
 - [K1331](K1331-resynced-target-cannot-serve-alone.md): After a cold start with a blank target, that target could not serve alone
 - [K1332](K1332-downgrade-keeps-a-drain.md): Going back to 0.3.0 keeps a target drained for a spare (open)
