@@ -39,7 +39,18 @@ The full main job, with a switch that gave half of the hosts of every machine th
 | With it | 8,690 | 654 | 781 | 2,704 |
 
 The medians were equal. In step 1 a pair was slow too. On other machines, a step with the change on all hosts had a p99 of 205 ms over all machines, although one had 5.2 cores of steal. Plain TCP had 127 ms just before.
+The change does nothing for a starved target: a later run of 30 s had 1,320 ms on the median machine, and plain TCP 1,520.
 
 ## Cost
 
 Each session may keep 256 KiB in the queue of a link that many hosts share. With the main job's 24 busy disks on one link that is 6 MB, or 5 ms at 10 Gbit/s and 50 ms at 1 Gbit/s, by calculation.
+
+Measured with the link of one machine of eight hosts capped at 45 MB/s, about 80% of its usual traffic, in alternating steps of 8 s. That machine's saved writes, in ms:
+
+| | p50 | p99 | Quiet disks, p99 | The same on the median other machine |
+|---|---|---|---|---|
+| Without the change | 79, 24 | 679, 292 | 428, 104 | 215, 78 |
+| With it | 65, 67 | 531, 331 | 367, 342 | 308, 73 |
+| No limit in the host | 185 | 1,762 | 1,476 | 188 |
+
+So on a link that is really overloaded, the quiet disks can wait up to three times as long as before, and a quarter as long as without a limit. I accept that, because the p99 of all disks is unchanged there, and jitter was in every run.

@@ -99,3 +99,46 @@ The runs alternated, for 30 s in the first pair and 20 s in the others, which ha
 | 49ed8567 | 6.6; 32 | 93; 3,420 | 74 | 1.3 | 4.4, 0.8 | |
 
 They show no difference between the commits. The median machine is within twice plain TCP in all six. In the four runs with over 4 cores of steal on a machine of hosts, such a machine was the worst.
+
+## Knees
+
+3d3a6f90 on the second set of machines, with a working set of 1 GiB (4 for the boot) and `--balance`. Each row is one step of 8 to 15 s. Latencies are the median machine's, in ms, and traffic is what the median target received.
+
+| Load, ops/s | p50 | p99 | MB/s | Limit |
+|---|--:|--:|--:|---|
+| 150,000 | 7.4 | 29 | 142 | Two round trips, whose p99 were 12 + 8 |
+| 200,000 | 8.3 | 90 | 188 | |
+| 250,000 | 11 | 166 | 234 | Plain TCP had a p99 of 3,830 half a minute later |
+| 300,000 | 15 | 299 | 275 | |
+| **360,000: the knee**, 98% completed | 24 | 1,400 | 299 | The targets' links: echoes of 243 ms, and up to 225 retransmissions per second. Their machines used 4.5 of 8 cores |
+| Two pairs, 150,000 | 21 | 6,410 | 189 | One pair's link, where plain TCP had 11,500. Both pairs excluded a target |
+| Bursts of 300,000 | 11 | 1,480 | 166 | Probably one target's 2.8 cores of steal, as the same rate was sustained above |
+| Misaligned, 60,000; 90,000; 120,000; 150,000 | 7.6; 8.8; 11; 13 | 50; 1,460; 204; 375 | 114 to 253 | No knee. Each write sends two blocks, so the links' would be near 180,000. The second step had a target with 3.2 cores of steal |
+| A flush after every write, 100,000; 150,000; 200,000 | 16; 17; 18 | 161; 184; 219 | 102 to 202 | No knee. Round trips are twice as long as with a flush for five writes. Plain TCP had 12 and 262 at 150,000 |
+| 2,400 VMs boot on other hosts | 22 | 136 | | None at 560 MB/s. A VM's start had a p99 of 0.9 s, and 1.5 on the worst machine |
+| 256 hosts, 150,000, 98% completed | 24 | 635 | 139 | Probably steal: 2.4 cores on the median machine of hosts, and 3.2 on a target. A host used 0.05 cores, and a monitor 0.29 |
+
+| Fault at 150,000 ops/s | Result |
+|---|---|
+| A target is killed | Longest stall 0.16 s, as before the fault. In sync 3 s after its return; one machine had a stall of 2.3 s meanwhile |
+| A pair is killed for 7 s | Its disks stall for up to 10.7 s. It is in sync 7 s after its start |
+| The eight hosts of a machine are killed | Fenced after 1.5 to 2.4 s. Their 300 VMs ran elsewhere after 2.7 s, and the median machine stalled for 0.2 s |
+| | **The restarted VMs had a backlog that grew to 22 s**, and fell only after 28 s. They had cold caches and shared one relay, and their new machine had round trips of 8 ms. Not traced |
+| The monitors' leader is killed | No stall above those of the other steps |
+| A target's machine is cut off for 6 s | Void: it had been excluded as slow 9 s before. The monitors cleared that mark while it was cut off |
+
+That run and two others restarted every host and read all data back.
+
+## Running nodes that were excluded
+
+**No running host was fenced in 21 runs, but 11 of them excluded a running target** (K730). Most were in sync again after 10 to 30 s, and the resync under load gave some machines a p99 of seconds.
+
+| The monitors' reason | Count | Circumstances |
+|---|--:|---|
+| `link: a round trip to its peer takes 265 ms, and one from the peer to the monitors 6390 us`, and the same with 52 to 140 ms and 3.1 to 8.4 ms | 13 | Mostly a target with 2 to 4 cores of steal. About half came in a prefill or warm-up, and three while plain TCP filled the link. The quoted one came in a prefill, and its machine had 0.2 cores of steal a minute later |
+| `disk: a write of its log takes 146 ms, and 532 us on its peer`, and the same with 114, 48 and 19 ms | 4 | Three were one drive, whose p99 was 44 ms without fencevol too |
+
+## What stands in the way
+
+The typical saved write is two round trips of these tunnels, and a host that sent to both targets would save one for twice its bytes. The tail is that of whichever machine is starved, and plain TCP has it too.
+What remains ours is the primary's limit after a stall, and the exclusions above.
