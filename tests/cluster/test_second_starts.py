@@ -250,11 +250,13 @@ def test_copy_with_few_reads_fails_after_a_write(shared_cluster, host):
         writer.pwrite(b"a", 0)
 
 
+@pytest.mark.parametrize("has_token", [False, True])
 @pytest.mark.parametrize("writer_index", [0, 1, None])
-def test_copy_of_a_shared_disk_is_of_one_instant_or_fails(shared_cluster, writer_index):
+def test_copy_of_a_shared_disk_is_of_one_instant_or_fails(shared_cluster, writer_index, has_token):
     """K1226."""
     disk = shared_cluster.create_disk(size=8 * MIB, is_shared=True)
-    uri = shared_cluster.hosts[0].get_uri(disk)
+    host = shared_cluster.hosts[0]
+    uri = host.get_uri(attach_export(host, disk) if has_token else disk)
     with open_disk(shared_cluster.hosts[writer_index or 0], disk) as writer:
         writer.pwrite(b"old", 7 * MIB)
         with subprocess.Popen(["nbdcopy", uri, "-"], stdout=subprocess.PIPE) as copy:
@@ -265,6 +267,7 @@ def test_copy_of_a_shared_disk_is_of_one_instant_or_fails(shared_cluster, writer
         assert (copy.returncode == 0) == (writer_index is None)
         assert b"new" not in image and (b"old" in image) == (writer_index is None)
         writer.pwrite(b"a", 0)
+        run_command("nbdcopy", uri, "null:")
 
 
 def test_copy_of_a_busy_disk_needs_force_share(shared_cluster, host, disk, tmp_path):

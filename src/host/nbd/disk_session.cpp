@@ -82,6 +82,12 @@ Task<Status> DiskSession::open_attachment(AttachmentTable& attachments, Attachme
   attachment_ = &attachments.get_attachment(key);
   attachment_key_ = std::move(key);
   recorder_.attach_disk(handle_->get_info());
+  if (const ClientTraits traits = classify_client(arguments_);
+      traits.is_copy && handle_->is_shared()) {
+    // It fails only for a stale attachment, whose requests fail too.
+    std::ignore = co_await await_callback<Status>(
+        [&](auto done) { handle_->admit_client(traits, std::move(done)); });
+  }
   co_return {};
 }
 

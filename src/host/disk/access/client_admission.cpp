@@ -13,6 +13,10 @@ constexpr Duration writer_poll_interval = 10ms;
 
 // The refusal does not make the client stale, so a VM can repeat a hot-plug later.
 Task<Status> WriterPermit::admit_client(ClientTraits traits) {
+  if (attachment_) {
+    start_attached_copy();
+    co_return {};
+  }
   traits_ = traits;
   if (is_new_client_ && gate_->record_.policy == DiskPolicy::single_writer) {
     if (traits.is_booted_vm()) {

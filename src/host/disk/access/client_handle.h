@@ -28,7 +28,7 @@ class ClientHandle final : public DiskHandle {
     reference_->set_owner(state);
     permit_.track_writer(state);
   }
-  // Replaces track_writer() and admit_client().
+  // Replaces track_writer(). admit_client() then only announces a copy of a shared disk.
   void track_attachment(std::shared_ptr<DiskAttachment> attachment, WriterState& state) {
     reference_->set_owner(state);
     permit_.track_attachment(std::move(attachment), state);

@@ -17,7 +17,7 @@ bool WriterPermit::is_reading_attached_disk() const {
 
 // The read is repeated if a takeover or a barrier that does not cover it came in between.
 Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output) {
-  if (!attachment_ && (traits_.is_copy || is_reading_attached_disk())) {
+  if (traits_.is_copy || (!attachment_ && is_reading_attached_disk())) {
     if (Status status = co_await ensure_read_barrier(); !status) {
       co_return status;
     }
@@ -46,7 +46,9 @@ Task<Status> WriterPermit::read_tracked(uint64_t offset, MutableByteView output)
 // shared disk after a barrier changes the header beforehand, but announces that to nobody.
 Task<Status> WriterPermit::confirm_read() {
   if (attachment_) {
-    co_return co_await commit_predecessor_writes();
+    if (Status status = co_await commit_predecessor_writes(); !status) {
+      co_return status;
+    }
   }
   if (!is_copying_shared_disk()) {
     co_return {};

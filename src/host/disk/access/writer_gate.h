@@ -172,6 +172,7 @@ class WriterPermit {
 
   // In attachment_permit.cpp.
   void update_attachment();
+  void start_attached_copy();
   tl::unexpected<Error> make_attachment_error() const;
   Task<Status> wait_for_attachment_grant();
 
@@ -192,8 +193,8 @@ class WriterPermit {
   // In read_tracking.cpp.
   bool is_tracking_reads() const;
   bool is_copying_shared_disk() const {
-    return traits_.is_copy && is_disk_shared() && !attachment_ && !is_registered_ &&
-           state_->has_written == 0 && !reference_.get_chain().get_chain().is_read_only;
+    return traits_.is_copy && is_disk_shared() && !is_registered_ && state_->has_written == 0 &&
+           !reference_.get_chain().get_chain().is_read_only;
   }
   // Whether this plain client reads beside an owner, and so needs a snapshot from its first read
   // on.

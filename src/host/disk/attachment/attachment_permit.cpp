@@ -21,6 +21,16 @@ Task<Status> WriterPermit::commit_predecessor_writes() {
   co_return status;
 }
 
+// The connections of a reader share a barrier, but that of an earlier copy is obsolete.
+void WriterPermit::start_attached_copy() {
+  if (std::ranges::none_of(gate_->permits_, [this](const WriterPermit* permit) {
+        return permit->state_ == state_ && permit->traits_.is_copy && !permit->is_closed_;
+      })) {
+    state_->reads.barrier_revision = 0;
+  }
+  traits_.is_copy = true;
+}
+
 void WriterPermit::update_attachment() {
   attachment_->update_state();
   may_write_ = may_write_ && !is_stale();
