@@ -30,6 +30,7 @@ directory, and a machine has only 4,096, so the scan also removes those of delet
 
 A missing segment makes the attachments stale after a crash. Accepting the log instead would serve containers that get a new IPC namespace at each start, but would trust a log that nothing verifies.
 A log of release 0.3.0 has no segment. A trailer, which that release ignores, tells the two apart, so the upgrade and the way back need no new format.
+In a manual run, an attachment kept its unflushed write through six kills of its host, with each of the two releases following each.
 
 ## Cost
 
