@@ -102,6 +102,8 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [fair-scheduler](fair-scheduler.md): One rate for each disk, in place of the write-back's windows
 - [fix-costs](fix-costs.md): What the fixes of release 0.4.0 cost the main job
 - [fleet-variants](fleet-variants.md): What databases, bursts and large or misaligned requests cost, and what reduced it
+- [worst-traffic](worst-traffic.md): The knee of each variant of the fleet, and the bytes of a shared block
+- [needless-reads](needless-reads.md): Sequential reads that fetched twice, and misaligned streams that waited for each read
 - [resync-under-load](resync-under-load.md): A resync beside a writer that is faster than the link
 - [disk-limits](disk-limits.md): Where a disk's IOPS and bandwidth limits are enforced
 - [silent-host](silent-host.md): What waits for a silent host, and `ENOSPC` in the failure scenarios

@@ -70,19 +70,41 @@ void ShardClient::write(GroupWrites& group, ExtentIndex extent, uint32_t offset,
 void ShardClient::take_write_credit(WriteOperation write) {
   const uint32_t block_count = write.blocks.mask.count_blocks();
   if (credit_.try_acquire_credit(block_count)) {
-    lock_for_write(std::move(write));
+    load_last_block(std::move(write));
     return;
   }
   credit_.acquire_credit(block_count,
                          [this, block_count, write = std::move(write)](bool is_taken) mutable {
                            if (is_taken) {
-                             lock_for_write(std::move(write));
+                             load_last_block(std::move(write));
                            } else {
                              increment_counter<"volume.write_through">();
                              budget_.release(block_count);
                              write_direct(std::move(write));
                            }
                          });
+}
+
+// Consecutive misaligned writes share a block, so each waits for the pin of its predecessor. It
+// reads its last block meanwhile, or the reads of the whole queue would follow one another.
+void ShardClient::load_last_block(WriteOperation write) {
+  const BlockIndex index =
+      write.blocks.get_block((write.range.offset + write.range.length - 1) / block_size);
+  const BlockSet last = BlockSet::make_single(index);
+  if (!write.range.get_partial_blocks().intersects(last.mask) || !locks_.is_in_use(write.blocks) ||
+      locks_.is_in_use(last) || loader_.get_missing_blocks(last).is_empty()) {
+    lock_for_write(std::move(write));
+    return;
+  }
+  increment_counter<"volume.last_block_loaded_early">();
+  const PinOptions options{.cancellation = write.cancellation};
+  pin_block(index, LockMode::exclusive, options,
+            [this, index, write = std::move(write)](const Result<CachedBlock*>& block) mutable {
+              if (block) {
+                unpin_block(index, LockMode::exclusive);
+              }
+              lock_for_write(std::move(write));
+            });
 }
 
 // I8: a block is dirtied only under an exclusive lock.
@@ -138,8 +160,8 @@ void ShardClient::copy_to_cache(const WriteOperation& write) {
     if (is_new) {
       block = &cache_.insert_pinned_block(shard_, index);
       block->is_evicted_first = is_flood;
-    } else if (!is_flood) {
-      cache_.touch_block(*block);
+    } else if (!is_flood || block->is_prefetched) {
+      cache_.touch_block(*block);  // Unused prefetched blocks would stop further prefetches.
     }
     unused_count += pipeline_.mark_dirty(*block, *write.group) ? 0 : 1;
     if (!is_new) {

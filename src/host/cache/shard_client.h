@@ -85,6 +85,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
   };
 
   void take_write_credit(WriteOperation write);
+  void load_last_block(WriteOperation write);
   void lock_for_write(WriteOperation write);
   void write_pinned(WriteOperation write, const CarriedRead& carried);
   void copy_to_cache(const WriteOperation& write);

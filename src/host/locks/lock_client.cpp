@@ -38,6 +38,14 @@ bool LockClient::try_use(const BlockSet& blocks, LockMode mode) {
   return find_pinnable(blocks, mode) != nullptr;
 }
 
+bool LockClient::is_in_use(const BlockSet& blocks) const {
+  const Extent* extent = find_extent(blocks.extent);
+  return extent != nullptr && extent->activity &&
+         (extent->activity->pinned | extent->activity->awaited)
+             .get_readable()
+             .intersects(blocks.mask);
+}
+
 bool LockClient::try_pin(const BlockSet& blocks, LockMode mode) {
   Extent* extent = find_pinnable(blocks, mode);
   if (extent != nullptr) {
@@ -374,10 +382,25 @@ void LockClient::process_extent(ExtentIndex index, uint64_t granted_id) {
   free_if_idle(*extent);
 }
 
+// A widened grant can cover later requests. Their data is on its way, and a waiter that ran now
+// would read it again. During a recall, those requests may be queued behind this host's release.
+BlockMask LockClient::get_arriving_blocks(const Extent& extent) const {
+  BlockMask blocks;
+  if (options_.has_widened_grants && extent.activity->recalled.is_empty()) {
+    for (const LockRequest& request : extent.activity->requests) {
+      if (extent.rights.get_blocks(request.mode).contains(request.blocks.mask)) {
+        blocks |= request.read_blocks;
+      }
+    }
+  }
+  return blocks;
+}
+
 // Runs one waiter, because its callback can change everything. If none is ready, requests the
 // missing rights and returns false.
 bool LockClient::run_first_ready_waiter(Extent& extent, uint64_t granted_id) {
   Activity& activity = *extent.activity;
+  const BlockMask arriving = get_arriving_blocks(extent);
   LockRights awaited;
   for (auto waiter = activity.waiters.begin(); waiter != activity.waiters.end(); ++waiter) {
     const PinRequest& request = waiter->request;
@@ -390,13 +413,15 @@ bool LockClient::run_first_ready_waiter(Extent& extent, uint64_t granted_id) {
       return true;
     }
     const bool is_first = !is_queued(activity, awaited, request.blocks.mask, request.mode);
-    const bool is_ready = is_first && is_pinnable(extent, request.blocks, request.mode);
+    const bool is_granted = granted_id != 0 && waiter->request_id == granted_id;
+    const bool is_ready = is_first && is_pinnable(extent, request.blocks, request.mode) &&
+                          (is_granted || !arriving.intersects(request.read_blocks));
     if (is_ready || (request.allows_direct && is_direct(request.blocks))) {
       PinResult result{.is_direct = !is_ready};
       if (is_ready) {
         mark_used(extent, request.mode);
         add_pin(extent, request.blocks.mask, request.mode);
-        if (waiter->request_id == granted_id && !request.read_blocks.is_empty()) {
+        if (is_granted && waiter->has_carried_read) {
           result.read_id = granted_id;
         }
       }
@@ -429,6 +454,12 @@ void LockClient::request_lock(Extent& extent, Waiter& waiter) {
       std::ranges::any_of(activity.requests, covers_waiter)) {
     return;
   }
+  // A read that spans several prefetches needs the lock, but not their data once more.
+  BlockMask unrequested = needed.read_blocks;
+  for (const LockRequest& request : activity.requests) {
+    unrequested -= options_.has_widened_grants ? request.read_blocks : BlockMask{};
+  }
+  waiter.has_carried_read = !unrequested.is_empty();
   waiter.request_id = delegate_.allocate_request_id();
   ++request_count_;
   const bool is_passive =
@@ -439,9 +470,9 @@ void LockClient::request_lock(Extent& extent, Waiter& waiter) {
   const LockPriority priority = needed.options.is_optional ? LockPriority::optional
                                 : is_passive               ? LockPriority::passive
                                                            : LockPriority::normal;
-  sender_.send_message(activity.requests.emplace_back(LockRequest{waiter.request_id, needed.blocks,
-                                                                  needed.mode, needed.allows_direct,
-                                                                  needed.read_blocks, priority}));
+  sender_.send_message(activity.requests.emplace_back(
+      LockRequest{waiter.request_id, needed.blocks, needed.mode, needed.allows_direct,
+                  waiter.has_carried_read ? needed.read_blocks : BlockMask{}, priority}));
   // Such a waiter leaves the queue only with its pin, or with an error.
   if (needed.mode == LockMode::exclusive && !needed.allows_direct &&
       needed.blocks.mask.count_blocks() == 1 &&

@@ -68,6 +68,8 @@ class LockClient {
 
   // Whether the caller may use `blocks` until it returns to the event loop, without a pin.
   bool try_use(const BlockSet& blocks, LockMode mode);
+  // Whether an operation of this host has pinned one of `blocks`, or may be waiting for it.
+  bool is_in_use(const BlockSet& blocks) const;
   bool try_pin(const BlockSet& blocks, LockMode mode);
   // `done` may run inside the call.
   void pin(const PinRequest& request, Callback<PinResult> done);
@@ -112,7 +114,8 @@ class LockClient {
   struct Waiter {
     PinRequest request;
     Callback<PinResult> done;
-    uint64_t request_id = 0;  // Of the LockRequest that was sent for this waiter.
+    uint64_t request_id = 0;        // Of the LockRequest that was sent for this waiter.
+    bool has_carried_read = false;  // That request has the waiter's `read_blocks`.
     bool is_refused = false;
   };
 
@@ -168,6 +171,7 @@ class LockClient {
   void add_pin(Extent& extent, const BlockMask& blocks, LockMode mode);
 
   void process_extent(ExtentIndex index, uint64_t granted_id = 0);
+  BlockMask get_arriving_blocks(const Extent& extent) const;
   bool run_first_ready_waiter(Extent& extent, uint64_t granted_id);
   static Status check_waiter(const Waiter& waiter);
   static void drop_unneeded_upgrades(Activity& activity);

@@ -38,7 +38,36 @@ class CachedRequestTest : public testing::Test {
 
   void wait_for_prefetch() { cluster.simulator.run_for(50ms); }
 
+  void start_counting_reads() {
+    cluster.simulator.run_for(2s);  // Until then, each request calls host 1 back.
+    for (const auto& log : cluster.logs) {
+      log->on_block_read = [this](BlockIndex) { ++read_block_count; };
+    }
+  }
+
+  // Cycles through `lengths` up to the end of the first extent. Returns how many writes waited.
+  size_t write_misaligned_stream(const std::vector<size_t>& lengths) {
+    start_counting_reads();
+    size_t miss_count = 0;
+    for (uint64_t offset = 512, index = 0; offset + std::ranges::max(lengths) < extent_size;) {
+      const Bytes data(lengths[index++ % lengths.size()], 7);
+      if (!disk->try_write(offset, data)) {
+        ++miss_count;
+        EXPECT_TRUE(cluster.write_bytes(*disk, offset, data));
+      }
+      std::ranges::copy(data, &content[offset]);
+      offset += data.size();
+      wait_for_prefetch();
+    }
+    for (const auto& log : cluster.logs) {
+      log->on_block_read = nullptr;
+    }
+    EXPECT_EQ(cluster.read_bytes(cluster.open_disk(1, "a"), 0, disk_size), content);
+    return miss_count;
+  }
+
   DiskCluster cluster;
+  size_t read_block_count = 0;
   Bytes content = Bytes(disk_size);
   DiskHandle* disk = nullptr;
 };
@@ -78,19 +107,100 @@ TEST_F(CachedRequestTest, SequentialReadsFindTheirBlocksCached) {
 }
 
 TEST_F(CachedRequestTest, StreamOfMisalignedWritesWaitsForNoRead) {
-  cluster.simulator.run_for(2s);  // Until then, each write calls host 1 back.
+  EXPECT_LE(write_misaligned_stream({block_size}), StreamDetector::min_run_length / block_size + 1);
+}
+
+TEST_F(CachedRequestTest, StreamOfLargerMisalignedWritesPrefetchesOnlyTheirLastBlocks) {
+  constexpr size_t length = 4 * block_size;
+  EXPECT_LE(write_misaligned_stream({length}), StreamDetector::min_run_length / length + 2);
+  EXPECT_LE(read_block_count, (extent_size + StreamDetector::max_distance) / length);
+}
+
+TEST_F(CachedRequestTest, StreamOfMisalignedWritesWithChangingLengthsPrefetchesNothing) {
+  const size_t miss_count = write_misaligned_stream({3 * block_size, 5 * block_size});
+  EXPECT_EQ(read_block_count, miss_count);
+}
+
+TEST_F(CachedRequestTest, QueuedMisalignedWritesReadTheirLastBlocksConcurrently) {
+  constexpr size_t write_count = 20;
+  const Bytes data(16 * block_size, 7);
+  cluster.simulator.run_for(2s);
+  for (const bool are_reads_stalled : {false, true}) {
+    uint64_t read_count = 0;
+    for (const auto& log : cluster.logs) {
+      log->are_reads_stalled = are_reads_stalled;
+      read_count -= log->read_count;
+    }
+    size_t success_count = 0;
+    uint64_t offset = (are_reads_stalled ? 2 : 1) * extent_size + 512;
+    for (size_t index = 0; index < write_count; ++index) {
+      const ByteView part = ByteView(data).first((3 + index % 5) * block_size);
+      disk->write(offset, part, [&](const Status& status) { success_count += status ? 1 : 0; });
+      std::ranges::copy(part, &content[offset]);
+      offset += part.size();
+    }
+    cluster.simulator.run_for(50ms);
+    for (const auto& log : cluster.logs) {
+      read_count += log->read_count;
+    }
+    EXPECT_EQ(read_count, write_count);
+    if (!are_reads_stalled) {
+      EXPECT_EQ(success_count, write_count);
+      EXPECT_EQ(cluster.read_bytes(*disk, extent_size, extent_size),
+                get_content(extent_size, extent_size));
+    }
+  }
+}
+
+TEST_F(CachedRequestTest, ConcurrentReadsWithoutALockFetchEachBlockOnce) {
+  constexpr uint64_t read_count = 16;
+  start_counting_reads();
+  std::vector<Bytes> outputs(read_count, Bytes(block_size));
+  const auto get_offset = [](uint64_t index) { return extent_size + 2 * index * block_size; };
+  for (uint64_t index = 0; index < read_count; ++index) {
+    disk->read(get_offset(index), outputs[index], [](const Status&) {});
+  }
+  cluster.simulator.run_for(50ms);
+  for (uint64_t index = 0; index < read_count; ++index) {
+    EXPECT_EQ(outputs[index], get_content(get_offset(index), block_size));
+  }
+  EXPECT_EQ(read_block_count, read_count);
+}
+
+TEST_F(CachedRequestTest, ReadsThatOvertakeTheirPrefetchesFetchEachBlockOnce) {
+  start_counting_reads();
+  Bytes output(disk_size - extent_size);
+  for (uint64_t offset = 0; offset < output.size(); offset += extent_size) {
+    const size_t length = std::min<size_t>(extent_size, output.size() - offset);
+    disk->read(extent_size + offset, MutableByteView(output).subspan(offset, length),
+               [](const Status&) {});
+  }
+  cluster.simulator.run_for(200ms);
+  EXPECT_EQ(output, get_content(extent_size, output.size()));
+  EXPECT_EQ(read_block_count, divide_round_up(output.size(), block_size));
+}
+
+TEST(FloodPrefetch, ContinuesWhenTheCacheIsFull) {
+  constexpr uint64_t size = 32 * mebibyte;
+  DiskCluster cluster({.settings = {.cache_size = 8 * mebibyte, .dirty_limit = 4 * mebibyte}});
+  ASSERT_TRUE(cluster.run_operation<Status>([&](auto done) {
+    cluster.get_manager(0).create_disks({"a"}, size, DiskPolicy::single_writer, done);
+  }));
+  DiskHandle& disk = cluster.open_disk(0, "a");
+  for (uint64_t offset = 0; offset < size; offset += extent_size) {
+    ASSERT_TRUE(cluster.write_bytes(disk, offset, Bytes(extent_size, 1)));
+  }
+  cluster.flush_disk(disk);
   const Bytes data(block_size, 7);
   size_t miss_count = 0;
-  for (uint64_t offset = 512; offset + data.size() < extent_size; offset += data.size()) {
-    if (!disk->try_write(offset, data)) {
+  for (uint64_t offset = 512; offset + data.size() < size; offset += data.size()) {
+    if (!disk.try_write(offset, data)) {
       ++miss_count;
-      ASSERT_TRUE(cluster.write_bytes(*disk, offset, data));
+      ASSERT_TRUE(cluster.write_bytes(disk, offset, data));
     }
-    std::ranges::copy(data, &content[offset]);
-    wait_for_prefetch();
+    cluster.simulator.run_for(20us);
   }
-  EXPECT_LE(miss_count, StreamDetector::min_run_length / block_size + 1);
-  EXPECT_EQ(cluster.read_bytes(cluster.open_disk(1, "a"), 0, disk_size), content);
+  EXPECT_LE(miss_count, 100);
 }
 
 TEST_F(CachedRequestTest, CorruptBlockAfterAStreamFailsOnlyItsOwnRead) {

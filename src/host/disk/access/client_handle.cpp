@@ -113,20 +113,38 @@ void ClientHandle::start_early_write_back() {
 }
 
 // Other hosts may be writing the next blocks of a shared disk, so their locks stay there.
-void ClientHandle::prefetch_for_read(uint64_t offset, size_t length) {
-  stream_detector_.record_request(
-      offset, length, info_.size, [this](uint64_t begin, uint64_t size) {
-        return !permit_.is_stale() &&
-               chain_.prefetch(begin, size,
-                               {!permit_.is_disk_shared(), stream_detector_.get_run_length()});
-      });
+bool ClientHandle::prefetch_range(uint64_t offset, size_t length) {
+  return !permit_.is_stale() &&
+         chain_.prefetch(offset, length,
+                         {!permit_.is_disk_shared(), stream_detector_.get_run_length()});
 }
 
-// A stream of small writes that are not aligned needs the old contents of each block.
+void ClientHandle::prefetch_for_read(uint64_t offset, size_t length) {
+  stream_detector_.record_request(
+      offset, length, info_.size,
+      [this](uint64_t begin, uint64_t size) { return prefetch_range(begin, size); });
+}
+
+// A stream of writes that are not aligned needs the old contents of the block in which each ends.
+// If they are small, that is nearly every block. Otherwise their length must repeat to predict it.
 void ClientHandle::prefetch_for_write(uint64_t offset, size_t length) {
-  if ((offset | length) % block_size != 0 && length <= 2 * size_t{block_size}) {
-    prefetch_for_read(offset, length);
+  if ((offset | length) % block_size == 0) {
+    return;
   }
+  if (length <= 2 * size_t{block_size}) {
+    prefetch_for_read(offset, length);
+    return;
+  }
+  const bool is_length_repeated = std::exchange(last_misaligned_length_, length) == length;
+  stream_detector_.record_request(offset, length, info_.size, [&](uint64_t begin, uint64_t size) {
+    for (uint64_t end = offset + divide_round_up(begin - offset, length) * length;
+         is_length_repeated && end < begin + size; end += length) {
+      if (end % block_size != 0 && !prefetch_range(end, 1)) {
+        return false;
+      }
+    }
+    return true;
+  });
 }
 
 void ClientHandle::read(uint64_t offset, MutableByteView output, Callback<Status> done) {

@@ -105,6 +105,7 @@ class ClientHandle final : public DiskHandle {
   bool may_complete_at_once(uint64_t offset, size_t length) const;
   std::optional<ExtentAddress> find_ready_extent(uint64_t offset, size_t length) const;
   void start_early_write_back();
+  bool prefetch_range(uint64_t offset, size_t length);
   void prefetch_for_read(uint64_t offset, size_t length);
   void prefetch_for_write(uint64_t offset, size_t length);
   Request& start_request(BlockPin map_pin, Callback<Status> done);
@@ -140,6 +141,7 @@ class ClientHandle final : public DiskHandle {
   std::unique_ptr<DirtyBitmaps> bitmaps_;  // Created at the first use.
   FlushPredictor flush_predictor_;
   StreamDetector stream_detector_;
+  size_t last_misaligned_length_ = 0;  // Of a write of more than two blocks.
   Cancellation cancellation_;
   uint64_t operation_count_ = 0;
   bool is_closing_ = false;
