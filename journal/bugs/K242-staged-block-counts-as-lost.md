@@ -6,3 +6,5 @@
 - **Fix.** It reports the staged blocks as pending, as a data shard's joiner does, so the read gives `unavailable`. The block is repaired once the resync has ended.
 - **Cost.** Such a block is unavailable until then, or until `--allow-degraded`.
 - **Test.** `MetadataResync.AStagedBlockIsNotLost`.
+
+Since [K1362](K1362-resync-waits-for-a-staged-block.md), the joiner also sends its staged copy.

@@ -493,6 +493,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1223](K1223-both-names-of-a-store-are-deleted.md): The only current store is destroyed after the deletion of both its names
 - [K1264](K1264-foreign-store-at-the-first-start.md): A target's first start after an upgrade accepts another volume's store
 - [K1269](K1269-no-witness-of-a-move.md): A former target serves old data if no running node knows of its replacement
+- [K1362](K1362-resync-waits-for-a-staged-block.md): A resync waited for a block that its joiner already had
 - [K1330](K1330-crashing-target-is-never-replaced.md): A target that exited during each opening was never replaced
 - [K1331](K1331-resynced-target-cannot-serve-alone.md): After a cold start with a blank target, that target could not serve alone
 - [K1332](K1332-downgrade-keeps-a-drain.md): Going back to 0.3.0 keeps a target drained for a spare (open)

@@ -169,7 +169,7 @@ void Replica::on_request(PeerConnectionId id, PeerRequest& request) {
   } else if (auto* probe = std::get_if<PeerProbe>(&request)) {
     status = on_probe(id, probe->sender);
   } else if (const auto* fetch = std::get_if<FetchBlocks>(&request)) {
-    status = send_blocks(id, *fetch);
+    on_fetch(id, *fetch);
   } else if (const auto* checksums = std::get_if<FetchChecksums>(&request)) {
     server_.send_reply(id, list_unchanged_checksums(core_.store, *checksums));
   } else {
@@ -254,7 +254,22 @@ Status Replica::on_probe(PeerConnectionId id, Sender& sender) {
   return {};
 }
 
-Status Replica::send_blocks(PeerConnectionId id, const FetchBlocks& request) {
+// A staged block can be the only intact copy, and a resync that continues may ask for it again.
+void Replica::on_fetch(PeerConnectionId id, const FetchBlocks& request) {
+  auto send_reply = [this, id, request](MemoryBlocks staged_blocks) {
+    if (const Status status = send_blocks(id, request, std::move(staged_blocks)); !status) {
+      server_.send_reply(id, forward_error(status));
+    }
+  };
+  if (core_.staged_copy && !core_.is_self_in_sync()) {
+    core_.staged_copy->read_blocks(request.blocks, std::move(send_reply));
+  } else {
+    send_reply({});
+  }
+}
+
+Status Replica::send_blocks(PeerConnectionId id, const FetchBlocks& request,
+                            MemoryBlocks staged_blocks) {
   ShardStore& store = core_.store;
   if (core_.is_truncating || store.get_durable_lsn() < store.get_committed_state().position.lsn) {
     return make_error(ErrorCode::busy, "a resync is replacing the log");
@@ -268,16 +283,19 @@ Status Replica::send_blocks(PeerConnectionId id, const FetchBlocks& request) {
   const BlockMask staged = core_.staged_copy && !core_.is_self_in_sync()
                                ? core_.staged_copy->get_staged_blocks(request.blocks.extent)
                                : BlockMask{};
-  store.read(request.blocks, [this, id, staged, reply = describe_versions(store, request)](
-                                 const StoreReadResult& result) mutable {
-    reply.mapped = result.blocks.mapped;
-    reply.data.assign(result.blocks.data.begin(), result.blocks.data.end());
-    reply.unreadable = result.unreadable | result.unstable;
-    // A staged block becomes readable when the resync ends, even if its old copy is corrupt.
-    reply.pending |= staged;
-    reply.changed |= staged - reply.mapped;
-    server_.send_reply(id, std::move(reply));
-  });
+  store.read(
+      request.blocks,
+      [this, id, staged, extent = request.blocks.extent, staged_blocks = std::move(staged_blocks),
+       reply = describe_versions(store, request)](const StoreReadResult& result) mutable {
+        reply.mapped = result.blocks.mapped;
+        reply.data.assign(result.blocks.data.begin(), result.blocks.data.end());
+        reply.unreadable = result.unreadable | result.unstable;
+        // A staged block becomes readable when the resync ends, even if its old copy is corrupt.
+        reply.pending |= staged;
+        reply.changed |= staged - reply.mapped;
+        add_staged_blocks(reply, extent, staged_blocks);
+        server_.send_reply(id, std::move(reply));
+      });
   return {};
 }
 

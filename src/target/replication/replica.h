@@ -67,7 +67,8 @@ class Replica {
   Status on_hello(PeerConnectionId id, Sender& sender);
   Status on_probe(PeerConnectionId id, Sender& sender);
   Status adopt_sender_view(Sender& sender);
-  Status send_blocks(PeerConnectionId id, const FetchBlocks& request);
+  void on_fetch(PeerConnectionId id, const FetchBlocks& request);
+  Status send_blocks(PeerConnectionId id, const FetchBlocks& request, MemoryBlocks staged_blocks);
   void end_session();
 
   void sample_log_writes();

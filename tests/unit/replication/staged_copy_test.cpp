@@ -115,11 +115,28 @@ TEST_F(MetadataResync, AStagedBlockIsNotLost) {
     status = contents.map([](const BlockData&) {});
   });
   ASSERT_TRUE(cluster.wait_until([&] { return status.has_value(); }));
-  ASSERT_FALSE(*status);
-  EXPECT_EQ(status->error().code, ErrorCode::unavailable);
+  EXPECT_TRUE(*status) << status->error().message;
   link = {};
   ASSERT_TRUE(cluster.wait_until_healthy());
   cluster.verify_blocks();
+}
+
+// K1362. The cursor has not passed extent 0, so the next session reads its blocks again.
+TEST_F(MetadataResync, ContinuesWithAStagedBlockThatIsCorruptOnTheSource) {
+  write_metadata(4 * blocks_per_extent);
+  exclude_target(1);
+  write_metadata(4 * blocks_per_extent);
+  Link& link = cluster.get_network().get_link(cluster.get_machine(0), cluster.get_machine(1));
+  link.conditions.bytes_per_second = 512 * kibibyte;
+  cluster.start_target(1);
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.find_block_copies(1, 0, 0).empty(); }));
+  cluster.get_process(1).pause_process();
+  cluster.corrupt_block(0, 0, 0);
+  cluster.kill_target(0);
+  link.conditions = {};
+  cluster.start_target(0);
+  cluster.get_process(1).resume_process();
+  cluster.verify_replicas();
 }
 
 // The parameter is the time from the drop of the old copy to the power cut.

@@ -57,8 +57,50 @@ void StagedCopy::stage_blocks(const CopyBlocks& copy) {
                         copy.source_lsn);
 }
 
+void StagedCopy::read_blocks(const BlockSet& blocks, Callback<MemoryBlocks> done) const {
+  if (is_in_memory()) {
+    MemoryBlocks copies;
+    blocks.mask.for_each_block([&](uint32_t offset) {
+      const auto found = memory_blocks_.find(blocks.get_block(offset));
+      if (found != memory_blocks_.end() && !found->second.empty()) {
+        copies.insert(*found);
+      }
+    });
+    done(std::move(copies));
+    return;
+  }
+  store_.read(
+      {first_staging_extent + blocks.extent, blocks.mask & get_staged_blocks(blocks.extent)},
+      [blocks, done = std::move(done)](const StoreReadResult& result) mutable {
+        MemoryBlocks copies;
+        ByteView data = result.blocks.data;
+        result.blocks.mapped.for_each_block([&](uint32_t offset) {
+          copies[blocks.get_block(offset)].assign(data.begin(), data.begin() + block_size);
+          data = data.subspan(block_size);
+        });
+        done(std::move(copies));
+      });
+}
+
 void StagedCopy::publish_blocks(const ShardState& state) {
   store_.publish_staged_blocks({state, mode_ != Mode::incremental, discarded_blocks_});
+}
+
+void add_staged_blocks(FetchedBlocks& reply, ExtentIndex extent, const MemoryBlocks& staged) {
+  const Bytes old_data = std::exchange(reply.data, {});
+  ByteView remaining = old_data;
+  for (uint32_t offset = 0; offset < blocks_per_extent; ++offset) {
+    ByteView block = remaining.first(reply.mapped.test(offset) ? block_size : 0);
+    remaining = remaining.subspan(block.size());
+    if (const auto found = staged.find(extent * blocks_per_extent + offset);
+        found != staged.end() && !std::ranges::equal(block, found->second)) {
+      block = found->second;
+      reply.mapped.set(offset);
+      reply.changed.set(offset);
+      reply.position = {};
+    }
+    reply.data.insert(reply.data.end(), block.begin(), block.end());
+  }
 }
 
 }  // namespace fencevol

@@ -28,6 +28,8 @@ class StagedCopy {
   std::vector<BlockSet> list_staged_blocks() const;
   BlockMask get_staged_blocks(ExtentIndex extent) const;  // Also a superset.
   void stage_blocks(const CopyBlocks& copy);
+  // Passes the intact staged copies of `blocks`, possibly after this object's destruction.
+  void read_blocks(const BlockSet& blocks, Callback<MemoryBlocks> done) const;
   // Unless is_in_memory().
   void publish_blocks(const ShardState& state);
   MemoryBlocks take_memory_blocks() { return std::move(memory_blocks_); }
@@ -47,5 +49,9 @@ class StagedCopy {
   std::map<ExtentIndex, BlockMask> discarded_blocks_;  // Of the old copy.
   MemoryBlocks memory_blocks_;
 };
+
+// Puts the `staged` blocks of `extent` into `reply`, in place of the old copy's. They
+// have no log position, so only the receiver's keyed checksum can prove their version.
+void add_staged_blocks(FetchedBlocks& reply, ExtentIndex extent, const MemoryBlocks& staged);
 
 }  // namespace fencevol
