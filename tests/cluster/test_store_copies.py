@@ -52,6 +52,14 @@ def copy_mebibytes(source_path, path, first, count):
                 *range_arguments)
 
 
+def restart_with_complete_copy(cluster, disk, saved_path):
+    target, peer = cluster.targets
+    assert get_store_path(target).read_bytes() == saved_path.read_bytes()
+    target.restart_process()
+    peer.start_process()
+    assert_written_disk_is_intact(cluster, disk)
+
+
 @pytest.mark.parametrize("is_device", [False, True])
 def test_store_that_is_written_in_place_is_opened_only_after_a_restart(cluster, is_device):
     disk, saved_path = take_only_store(cluster)
@@ -66,10 +74,7 @@ def test_store_that_is_written_in_place_is_opened_only_after_a_restart(cluster, 
         copy_mebibytes(saved_path, path, 0, 48)
         wait_for_reason(cluster, target, "restart the target once it is complete")
         copy_mebibytes(saved_path, path, 48, 16)
-        assert path.read_bytes() == saved_path.read_bytes()
-        target.restart_process()
-        cluster.targets[1].start_process()
-        assert_written_disk_is_intact(cluster, disk)
+        restart_with_complete_copy(cluster, disk, saved_path)
 
 
 def test_file_is_opened_once_its_writer_has_closed_it(cluster):
@@ -96,10 +101,7 @@ def test_device_with_a_stalled_writer_is_not_opened(cluster):
             wait_for_reason(cluster, target, "open for writing")
             os.pwrite(device.fileno(), content[48 * MIB:], 48 * MIB)
             os.fsync(device.fileno())
-        assert path.read_bytes() == content
-        target.restart_process()
-        cluster.targets[1].start_process()
-        assert_written_disk_is_intact(cluster, disk)
+        restart_with_complete_copy(cluster, disk, saved_path)
 
 
 def test_device_that_is_written_during_the_start_is_not_opened(cluster):
@@ -117,10 +119,7 @@ def test_device_that_is_written_during_the_start_is_not_opened(cluster):
             monitor.start_process()
         wait_for_reason(cluster, target, "restart the target once it is complete")
         copy_mebibytes(saved_path, path, 48, 16)
-        assert path.read_bytes() == saved_path.read_bytes()
-        target.restart_process()
-        cluster.targets[1].start_process()
-        assert_written_disk_is_intact(cluster, disk)
+        restart_with_complete_copy(cluster, disk, saved_path)
 
 
 def test_writes_of_a_failed_recovery_do_not_count_as_a_copy(cluster):

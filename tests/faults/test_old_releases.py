@@ -19,15 +19,19 @@ from test_upgrade import install_fixture
 SECOND_PATTERN = 9
 
 
-@pytest.mark.usefixtures("fixed_addresses")
-def test_lost_journal_of_release_0_1_0_shows_no_other_disk(unstarted_cluster):
-    cluster = unstarted_cluster
+def upgrade_with_a_lost_journal(cluster):
     install_fixture(cluster, "0.1.0-trimmed")
     corrupt_blocks(cluster.targets, lambda block: block.startswith(b"FVOLJRNL", 4))
     for node in cluster.nodes:
         node.start_process()
     cluster.wait_for_health("redundant")
     cluster.run_cli("check", "--repair")
+
+
+@pytest.mark.usefixtures("fixed_addresses")
+def test_lost_journal_of_release_0_1_0_shows_no_other_disk(unstarted_cluster):
+    cluster = unstarted_cluster
+    upgrade_with_a_lost_journal(cluster)
     assert SECOND_PATTERN not in read_intact_extents(cluster.hosts[0], "first", 8 * MIB)
     assert "--accept-unverified" in cluster.run_cli("check")
     cluster.run_cli("check", "--repair", "--accept-unverified", "first")

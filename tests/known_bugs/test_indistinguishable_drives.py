@@ -10,11 +10,10 @@ from clients import open_disk
 from harness import MIB, wait_until
 from history import compute_crc32c
 from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
-from store_damage import corrupt_blocks
 from store_files import get_store_path
 from test_lost_moves import start_nodes
 from test_old_disks import NEW_PATTERN, OLD_PATTERN, exchange_disks, save_pattern
-from test_old_releases import SECOND_PATTERN
+from test_old_releases import SECOND_PATTERN, upgrade_with_a_lost_journal
 from test_spares import SETTINGS, wait_for_targets
 from test_unstamped_resync import read_intact_extents
 from test_upgrade import FIXTURE_DIRECTORY, install_fixture
@@ -90,12 +89,7 @@ def test_replaced_target_does_not_serve_with_old_drives_of_all_other_nodes(unsta
 @pytest.mark.usefixtures("fixed_addresses")
 def test_accepted_data_of_release_0_1_0_is_not_that_of_another_disk(unstarted_cluster):
     cluster = unstarted_cluster
-    install_fixture(cluster, "0.1.0-trimmed")
-    corrupt_blocks(cluster.targets, lambda block: block.startswith(b"FVOLJRNL", 4))
-    for node in cluster.nodes:
-        node.start_process()
-    cluster.wait_for_health("redundant")
-    cluster.run_cli("check", "--repair")
+    upgrade_with_a_lost_journal(cluster)
     cluster.run_cli("check", "--repair", "--accept-unverified", "first")
     patterns = read_intact_extents(cluster.hosts[0], "first", 8 * MIB)
     report_bug_if(SECOND_PATTERN in patterns, "the disk shows the data of another")
