@@ -1,9 +1,7 @@
 // Measures stores on a real disk, without the network. See docs/internals/store.md.
 #include <CLI/CLI.hpp>
 
-#include <sstream>
 #include "base/check.h"
-#include "base/exp.h"
 #include "bench/components/store/load_generator.h"
 #include "runtime/system_runtime.h"
 #include "target/store/store.h"
@@ -20,7 +18,6 @@ struct Options {
   double fill_fraction = 0.5;
   std::vector<double> rates{105000};
   double phase_seconds = 10;
-  std::vector<std::string> variants{"A=1"};
   bool is_in_place = false;
   bool is_uniform = false;
   bool is_dense = false;
@@ -68,21 +65,7 @@ class Benchmark {
     }
     fmt::print("prefill: {:.1f} s\n", to_seconds(loop_.get_time() - start_time));
     for (const double rate : options_.rates) {
-      for (const auto& variant : options_.variants) {
-        std::vector<std::string> names;
-        std::stringstream stream(variant);
-        for (std::string item; std::getline(stream, item, ',');) {
-          names.push_back("FV_" + item.substr(0, item.find('=')));
-          exp_slot(names.back()) = atof(item.substr(item.find('=') + 1).c_str());
-        }
-        if (EXP("FV_SETTLE", 0) > 0) {
-          fmt::print("settle ");
-          co_await run_phase(rate);
-        }
-        fmt::print("{} ", variant);
-        co_await run_phase(rate);
-        for (const auto& name : names) exp_slot(name) = -1;
-      }
+      co_await run_phase(rate);
     }
     co_return options_.is_in_place ? Status{} : co_await run_on_workers(&Benchmark::verify_worker);
   }
@@ -219,12 +202,12 @@ class Benchmark {
     };
     fmt::print(
         "{:.0f} blocks/s per target; p50 {} p99 {} p99.9 {} max {} us; {:.2f} cores; bytes per "
-        "byte: log {:.2f} compaction {:.2f} checkpoint {:.3f} read {:.2f}; {} free segments; requests per block: log {:.3f} compaction {:.3f}; ckpt {} prewrite {:.2f}\n",
+        "byte: log {:.2f} compaction {:.2f} checkpoint {:.3f} read {:.2f}; {} free segments\n",
         count * blocks_per_record / seconds / options_.target_count, get_percentile(0.5),
         get_percentile(0.99), get_percentile(0.999), get_percentile(1), cores,
         get_share(&StoreStatistics::log_bytes), get_share(&StoreStatistics::compaction_bytes),
         get_share(&StoreStatistics::checkpoint_bytes),
-        get_share(&StoreStatistics::compaction_read_bytes), after.free_segment_count, get_share(&StoreStatistics::log_write_count) * block_size, get_share(&StoreStatistics::log_write_count) * block_size, after.checkpoint_count - before.checkpoint_count, get_share(&StoreStatistics::prewrite_bytes));
+        get_share(&StoreStatistics::compaction_read_bytes), after.free_segment_count);
   }
 
   Runtime& runtime_;
@@ -249,7 +232,6 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--rates", options.rates, "Blocks/s per target in each phase; 0 is closed loop");
   app.add_option("--seconds", options.phase_seconds, "Of each phase")
       ->check(CLI::Range(0.1, 3600.0));
-  app.add_option("--variants", options.variants);
   app.add_flag("--in-place", options.is_in_place, "Measure a write-ahead log and in-place updates");
   app.add_flag("--uniform", options.is_uniform, "Write all blocks equally often");
   app.add_flag("--dense", options.is_dense, "Fill extents, instead of one block in each");

@@ -1,5 +1,4 @@
 #include "target/service/cached_io.h"
-#include "base/exp.h"
 
 #include <algorithm>
 
@@ -31,7 +30,7 @@ CachedIo::CachedIo(EventLoop& loop, PrimaryLog& log, const LockMaster& locks, Sp
       locks_(locks),
       space_(space),
       sender_(sender),
-      rate_(int(EXP("FV_START", commit_start_delay / 1ms)) * 1ms, int(1000 * EXP("FV_QD", commit_queue_delay / 1ms)) * 1us, lowest_rate_block_interval),
+      rate_(commit_start_delay, commit_queue_delay, lowest_rate_block_interval),
       batch_timer_(loop.create_timer([this] { append_batch(); })) {}
 
 Status CachedIo::handle_read(HostId host, const ReadRequest& request) {
@@ -158,7 +157,7 @@ void CachedIo::on_commit() {
   }
   if (space_ != nullptr && newest_write != nullptr) {
     rate_.record_queue(now, now - newest_write->arrival_time,
-                       static_cast<double>(pending_block_count_) / EXP("FV_QB", min_queue_block_count));
+                       static_cast<double>(pending_block_count_) / min_queue_block_count);
   }
   pending_block_count_ -= block_count;
   CommitNotice notice{

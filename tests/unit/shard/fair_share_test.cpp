@@ -1,6 +1,5 @@
 // Under overload the busiest disks wait and the others do not, whichever hosts they are on.
 #include <random>
-#include "base/exp.h"
 
 #include "known_bugs/known_bug.h"
 #include "shard_fixture.h"
@@ -116,7 +115,6 @@ class FairShare : public ShardFixture {
     }
     simulator.run_for(duration);
     measured_seconds = std::chrono::duration<double>(duration).count();
-    if (getenv("V") && disks.size() > 4) fmt::print("  {}: rate {:.3f} quiet {:.1f} all {:.0f} ratio {:.2f}\n", testing::UnitTest::GetInstance()->current_test_info()->name(), get_total_rate() / disk_rate, get_p99(4), get_p99(0), get_rate(disks[0]) / get_rate(disks[1]));
   }
 
   // In milliseconds, over the disks from index `first`.

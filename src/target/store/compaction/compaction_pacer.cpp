@@ -1,13 +1,10 @@
 #include "target/store/compaction/compaction_pacer.h"
-#include "base/exp.h"
 
-#include <cmath>
 #include "runtime/loop/pacing.h"
 
 namespace fencevol {
 namespace {
 
-uint32_t scale_limit(double low, double high, double slack) { return low * std::pow(high / low, (1 - slack) * (1 - slack)) + 0.5; }
 // A log write waits behind a request, so requests are short while compaction keeps up.
 constexpr uint32_t paced_read_block_count = 40;
 constexpr uint32_t paced_write_block_count = 48;
@@ -27,17 +24,14 @@ CompactionPacer::CompactionPacer(const GroupContext& context)
     : context_(context), yield_timer_(context.loop.create_timer([this] { finish_yield(); })) {}
 
 uint32_t CompactionPacer::get_read_block_count() const {
-  if (EXP("FV_SM", 0) > 0) return scale_limit(24, 512, get_slack());
   return get_slack() > 0 ? paced_read_block_count : max_io_block_count;
 }
 
 uint32_t CompactionPacer::get_write_block_count() const {
-  if (EXP("FV_SM", 0) > 0) return scale_limit(16, 512, get_slack());
   return get_slack() > 0 ? paced_write_block_count : max_io_block_count;
 }
 
 uint32_t CompactionPacer::get_request_count() const {
-  if (EXP("FV_SM", 0) > 0) return scale_limit(4, 32, get_slack());
   return get_slack() > 0 ? paced_request_count : max_request_count;
 }
 

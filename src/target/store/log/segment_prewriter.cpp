@@ -1,8 +1,6 @@
 #include "target/store/log/segment_prewriter.h"
 
-#include <cmath>
 #include "base/counters.h"
-#include "base/exp.h"
 #include "runtime/loop/concurrency.h"
 #include "runtime/loop/pacing.h"
 
@@ -71,25 +69,6 @@ Task<> SegmentPrewriter::prewrite_segments() {
 
 Task<Status> SegmentPrewriter::prewrite_segment(SegmentPool::RawSegment segment) {
   bool has_zeros = segment.is_unwritten || segment.filled_block_count > 0;
-  if (EXP("FV_NEW", 0) > 0 && has_zeros) {
-    for (uint32_t first = segment.filled_block_count; first < layout_.segment_block_count;) {
-      const TimePoint start_time = loop_.get_time();
-      const double need = std::min(1.0, 1.0 * pool_.count_missing_prewritten() / layout_.get_prewritten_segment_count() / 0.75);
-      const double lo = EXP("FV_LO", 32), hi = EXP("FV_HI", 1024);
-      const uint32_t count = std::min<uint32_t>(lo * std::pow(hi / lo, need * need), layout_.segment_block_count - first);
-      const auto write_at = [&](uint64_t index) -> Task<Status> {
-        const uint32_t n = std::min<uint32_t>(128, count - index * 128);
-        co_await file_->write_blocks(layout_.get_start(segment.index) + first + index * 128, get_blocks(pattern_, 0, n), EXP("FV_DUR", 0) > 0 ? WriteMode::durable : WriteMode::unsynced);
-        co_return {};
-      };
-      static_cast<void>(co_await for_each_index((count + 127) / 128, 8, write_at));
-      written_bytes_ += count * block_size;
-      first += count;
-      co_await sleep_after_io(loop_, loop_.get_time() - start_time, std::max(0.0, EXP("FV_PP", 3) * (1 - 2 * need)), max_pause);
-    }
-    co_await file_->sync();
-    co_return {};
-  }
   const uint32_t piece_count = layout_.segment_block_count / piece_block_count_;
   for (uint32_t first = segment.filled_block_count / piece_block_count_; first < piece_count;) {
     const TimePoint start_time = loop_.get_time();
@@ -106,7 +85,6 @@ Task<Status> SegmentPrewriter::prewrite_segment(SegmentPool::RawSegment segment)
     }
   }
   if (has_zeros) {
-    if (EXP("FV_UNS", 0) > 0) co_await file_->sync();
     increment_counter<"store.segment_prewritten">();
   }
   co_return {};
@@ -122,7 +100,7 @@ Task<Status> SegmentPrewriter::prewrite_piece(Location location, bool& has_zeros
     }
     has_zeros = true;
   }
-  co_await file_->write_blocks(location, pattern_.get_bytes(), EXP("FV_UNS", 0) > 0 ? WriteMode::unsynced : WriteMode::durable);
+  co_await file_->write_blocks(location, pattern_.get_bytes());
   written_bytes_ += pattern_.get_bytes().size();
   co_return {};
 }
