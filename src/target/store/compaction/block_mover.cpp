@@ -36,7 +36,7 @@ Task<MoveOutcome> BlockMover::move_blocks(std::span<const LiveBlock> blocks) {
 
 Task<size_t> BlockMover::copy_blocks(std::span<const LiveBlock> blocks) {
   const uint32_t request_count = pacer_.get_request_count();
-  const size_t max_count = std::min<size_t>(blocks.size(), pacer_.get_write_block_count());
+  const size_t max_count = std::min<size_t>(blocks.size(), pacer_.get_block_count());
   const size_t prefix_length =
       destinations_.get_next_blocks(max_count, request_count).plan.get_block_count();
   const std::vector<LiveBlock> gathered_blocks =
@@ -113,9 +113,9 @@ Task<size_t> BlockMover::read_blocks(std::span<const LiveBlock> blocks,
                                      std::vector<bool>& is_skipped) {
   TransferPlan plan;
   std::vector<uint32_t> buffer_indexes;
-  const uint32_t max_count = pacer_.get_read_block_count();
-  while (buffer_indexes.size() < indexes.size() &&
-         plan.get_ranges().size() < pacer_.get_request_count() &&
+  const uint32_t max_count = pacer_.get_block_count();
+  const uint32_t max_request_count = pacer_.get_request_count();
+  while (buffer_indexes.size() < indexes.size() && plan.get_ranges().size() < max_request_count &&
          plan.get_block_count() + max_read_gap < max_count) {
     const LiveBlock& block = blocks[indexes[buffer_indexes.size()]];
     buffer_indexes.push_back(plan.add_block(block.reference.stored.location, max_read_gap));

@@ -1,14 +1,15 @@
 #include "target/store/compaction/compaction_pacer.h"
 
+#include <cmath>
+
 #include "runtime/loop/pacing.h"
 
 namespace fencevol {
 namespace {
 
-// A log write waits behind a request, so requests are short while compaction keeps up.
-constexpr uint32_t paced_read_block_count = 40;
-constexpr uint32_t paced_write_block_count = 48;
-constexpr uint32_t paced_request_count = 12;
+// The limits of one round of requests while compaction has all its slack.
+constexpr uint32_t min_io_block_count = 24;
+constexpr uint32_t min_request_count = 4;
 constexpr uint32_t max_request_count = 32;
 
 constexpr Duration max_counted_io_time = 10ms;
@@ -23,16 +24,18 @@ constexpr Duration max_idle_wait = 400us;
 CompactionPacer::CompactionPacer(const GroupContext& context)
     : context_(context), yield_timer_(context.loop.create_timer([this] { finish_yield(); })) {}
 
-uint32_t CompactionPacer::get_read_block_count() const {
-  return get_slack() > 0 ? paced_read_block_count : max_io_block_count;
-}
-
-uint32_t CompactionPacer::get_write_block_count() const {
-  return get_slack() > 0 ? paced_write_block_count : max_io_block_count;
+uint32_t CompactionPacer::get_block_count() const {
+  return scale_limit(min_io_block_count, max_io_block_count);
 }
 
 uint32_t CompactionPacer::get_request_count() const {
-  return get_slack() > 0 ? paced_request_count : max_request_count;
+  return scale_limit(min_request_count, max_request_count);
+}
+
+// A log write waits behind a round, so rounds settle at the lowest size that keeps up.
+uint32_t CompactionPacer::scale_limit(double min_value, double max_value) const {
+  const double urgency = 1 - get_slack();
+  return std::lround(min_value * std::pow(max_value / min_value, urgency * urgency));
 }
 
 // Compaction uses the disk a quarter of the time at first, and all the time once no slack is left.

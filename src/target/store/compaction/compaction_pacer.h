@@ -29,9 +29,8 @@ class CompactionPacer {
   // The pacer serves one task, and outlives it.
   explicit CompactionPacer(const GroupContext& context);
 
-  // The limits of one read, with its gaps, and of one write.
-  uint32_t get_read_block_count() const;
-  uint32_t get_write_block_count() const;
+  // The limits of one round of reads, with their gaps, or of writes.
+  uint32_t get_block_count() const;
   uint32_t get_request_count() const;
   Task<> pause_after_io(TimePoint start_time) const;
 
@@ -43,6 +42,8 @@ class CompactionPacer {
   double get_space_slack() const;
   // The same, but it also falls while the young generation exceeds its limit.
   double get_slack() const;
+  // Rises from `min_value` to `max_value` as the slack falls.
+  uint32_t scale_limit(double min_value, double max_value) const;
   void start_yield(std::coroutine_handle<> task);
   void finish_yield();
 
