@@ -27,6 +27,7 @@ class BacklogController {
   // Replaces record_delay() for a caller that sees the queue, and so can tell it from latency.
   // `queue_fill` is the queue's length divided by the length that keeps the device busy.
   void record_queue(TimePoint now, Duration delay, double queue_fill);
+  void set_queue_delay(Duration delay) { queue_delay_ = delay; }
   BlockInterval get_block_interval() const { return block_interval_; }
 
  private:
@@ -42,7 +43,7 @@ class BacklogController {
   void update_base_delay(TimePoint now, Duration delay);
 
   const Duration start_delay_;
-  const Duration queue_delay_;
+  Duration queue_delay_;
   const BlockInterval max_block_interval_;
   double window_ = max_window;
   BlockInterval block_interval_{};

@@ -10,14 +10,6 @@
 namespace fencevol {
 namespace {
 
-// What the busiest disks may add to the delay of a commit. A batch has a fixed cost of 0.2 ms or
-// more, so shorter commits would lower the throughput of the disk by more than 1%.
-constexpr Duration commit_queue_delay = 20ms;
-// A disk that carries its load in shorter commits than this is not overloaded.
-constexpr Duration commit_start_delay = 40ms;
-// A log writes one batch of up to 1 MiB at a time, so a shorter queue than this leaves its batches
-// small. However long those take, that is the latency of the disk, which no limit lowers.
-constexpr double min_queue_block_count = 256;
 // The fixed cost of a record is small beside that of this many blocks.
 constexpr size_t max_batch_block_count = 16;
 
@@ -30,7 +22,6 @@ CachedIo::CachedIo(EventLoop& loop, PrimaryLog& log, const LockMaster& locks, Sp
       locks_(locks),
       space_(space),
       sender_(sender),
-      rate_(commit_start_delay, commit_queue_delay, lowest_rate_block_interval),
       batch_timer_(loop.create_timer([this] { append_batch(); })) {}
 
 Status CachedIo::handle_read(HostId host, const ReadRequest& request) {
@@ -156,8 +147,7 @@ void CachedIo::on_commit() {
     newest_write = write->is_duplicate ? newest_write : &*write;
   }
   if (space_ != nullptr && newest_write != nullptr) {
-    rate_.record_queue(now, now - newest_write->arrival_time,
-                       static_cast<double>(pending_block_count_) / min_queue_block_count);
+    rate_.record_commit(now, now - newest_write->arrival_time, block_count, pending_block_count_);
   }
   pending_block_count_ -= block_count;
   CommitNotice notice{

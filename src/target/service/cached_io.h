@@ -4,8 +4,8 @@
 #include <deque>
 #include <set>
 
-#include "runtime/loop/backlog_controller.h"
 #include "target/locks/lock_master.h"
+#include "target/service/commit_rate.h"
 #include "target/space/space_account.h"
 
 namespace fencevol {
@@ -63,7 +63,7 @@ class CachedIo {
   const LockMaster& locks_;
   SpaceAccount* space_;
   HostSender& sender_;
-  BacklogController rate_;
+  CommitRate rate_;
   boost::unordered_flat_map<HostId, uint64_t> session_numbers_;
   boost::unordered_flat_map<HostId, uint64_t> pending_read_counts_;  // Of all sessions.
   std::deque<PendingWrite> pending_writes_;

@@ -378,6 +378,44 @@ TEST_F(FairShare, OnlyTheBusiestDisksWaitForAnOverloadedDisk) {
   expect_bug("K690", quiet_p99 >= 10, fmt::format("the quiet disks' p99 is {} ms", quiet_p99));
 }
 
+// The primary has seen the low latency of its unloaded disk before the overload starts.
+class Slowdown : public WorkConservation {
+ protected:
+  void slow_down(int64_t block_rate, Duration latency) {
+    simulator.run_for(200ms);
+    disk_rate = block_rate;
+    disk_latency = latency;
+  }
+};
+
+// The disk carries 80% of the load. With the long queue the p99 is about 50 ms.
+TEST_F(Slowdown, ADiskWithALowLatencyKeepsAShortQueue) {
+  add_fleet();
+  slow_down(14'000, 200us);
+  measure(2s, 3s);
+  EXPECT_LT(get_p99(busy_disk_count), 20);
+  EXPECT_GT(get_total_rate(), 0.94 * disk_rate);
+}
+
+// Small batches would cost a quarter of the throughput, and the quiet disks need three quarters.
+TEST_F(Slowdown, TheQueueBecomesLongIfTheQuietDisksNeedTheThroughput) {
+  add_fleet();
+  slow_down(14'000, 1500us);
+  measure(4s, 2s);
+  EXPECT_LT(get_p99(busy_disk_count), 75);
+  EXPECT_GT(get_total_rate(), 0.9 * disk_rate);
+}
+
+TEST_F(Slowdown, TheQueueBecomesLongIfBulkWritersLoseThroughput) {
+  add_disk(0, 1000, 1);
+  slow_down(30'000, 3ms);
+  for (size_t index = 0; index < 16; ++index) {
+    add_disk(index % host_count, 0, blocks_per_extent);
+  }
+  measure(3s, 2s);
+  EXPECT_GT(get_total_rate(), 0.8 * disk_rate);
+}
+
 TEST_F(FairShare, OnlyTheBusiestDisksWaitForAnOverloadedLink) {
   constexpr int64_t link_rate = 14'000;
   get_link_conditions(0).bytes_per_second = link_rate * block_size;
