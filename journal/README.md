@@ -114,6 +114,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [cipher](cipher.md): A faster AES-GCM through an OpenSSL provider
 - [compiler-optimization](compiler-optimization.md): Profile-guided and link-time optimization, which gain 4% or less
 - [disk-overload](disk-overload.md): The fleet on a disk that cannot carry it: the queue, and the writes of a new store
+- [commit-queue](commit-queue.md): A short queue for an overloaded drive with a low latency, and why 10 ms is missed
 - [early-write-back](early-write-back.md): Starting a flush before it is requested
 - [scale](scale.md): Operations outside the main job, large stores and many hosts
 - [separate-machines](separate-machines.md): The fleet job over a slow network, and a false exclusion there

@@ -65,3 +65,23 @@ Blocks copied for each block of data by `bench/run-fleet`, in memory, one run ea
 
 A store of 1 GiB thus loses, presumably because its open and queued segments take a third of what counts as free. The main job's log grows from 3.3 to 4 GiB on each target, which is a larger
 footprint for a drive that throttles by it. Checkpoints write 0.025 for each byte, or 0.14 KB for each operation, and were left alone.
+
+## Gradual rounds
+
+A round had up to 12 requests and 48 blocks, and 32 requests and 2 MiB once no slack was left. It now grows from 4 requests and 24 blocks to those limits, and so settles at the lowest size that keeps up.
+The gain is within the noise of each measurement, but they mostly agree. The pattern's p99 was 12.6 ms with 4 requests and 23.8 with 12 in the loaded run, and equal in the other. In `fencevol-store-bench` on the drive, with variants that rotated
+every 0.5 s, a similar rule had a p50 of 1.54 ms and a p99 of 10.1, against 1.50 and 15.3.
+
+## The prewriter: no gain
+
+On a new store the log and the prewriter both write to space that the drive has never stored. `fencevol-store-bench` on new files, 70,000 blocks per second on each of two targets, medians of six alternating runs of 2 s:
+
+| Prewriter | p50, ms | p99 |
+|---|--:|--:|
+| Unchanged: durable pieces of 512 KiB, eight at once if the log is about to wait | 1.41 | 9.6 |
+| The same pieces without a sync, and one sync for each segment | 1.49 | 12.8 |
+| One sync, and rounds that grow from 256 KiB to 1 MiB with the need | 1.71 | 7.5 |
+| One sync, and a whole segment at once | 1.40 | 10.1 |
+
+At 105,000 every variant had a backlog, with a p50 of 3 to 20 ms. The cost is therefore that of the bytes, and the prewriter is unchanged. Only fewer of them would help: a log that is reused early and grows slowly, which was not built.
+The larger young generation makes this phase a fifth longer.

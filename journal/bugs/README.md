@@ -397,6 +397,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K672](K672-restore-misses-a-change.md): `attach --after` misses three changes of a disk
 - [K680](K680-older-crash-log.md): An older content of the crash log overwrites saved data, or hides a lost write
 - [K681](K681-stale-client-of-a-moved-disk.md): A stale plain client is admitted to a disk that has moved
+- [K690](K690-quiet-disks-wait-under-overload.md): Quiet disks wait for 30 to 150 ms on an overloaded drive
 - [K780](K780-inactive-destination-cannot-migrate.md): A destination that has not yet run cannot migrate again
 - [K790](K790-reset-during-move.md): an unfinished copy becomes the disk after a reset
 - [K930](K930-apparmor-denies-the-hook.md): On Debian 12, the hook's installation makes libvirt kill every VM
