@@ -139,6 +139,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [simulated-overrides](simulated-overrides.md): Checking `force`, deletes and shrinks in random runs
 - [simulator](simulator.md): The simulator and its checkers
 - [strict-checkers](strict-checkers.md): An error needs its exact cause
+- [random-operator](random-operator.md): All commands on several pairs, with faults at their steps, and which bugs that finds
 - [benchmark-verifier](benchmark-verifier.md): How the load generator verifies every read
 - [promise-check](promise-check.md): The independent check of the guarantees on real processes
 - [guests](guests.md): Real guests, and what they found

@@ -522,3 +522,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K830](K830-blank-joiner-stalls-all-writes.md): The resync of a blank drive stalled all writes
 - [K1430](K1430-paused-joiner-slows-all-writers.md): A pause of a joiner gave every writer the lowest rate
 - [K1350](K1350-crash-during-a-detach.md): A crash during `detach --migrated` or `--saved` defeats its repetition
+- [K1371](K1371-rolled-back-trim-exposes-the-snapshot.md): After `force`, a trimmed extent can read as its snapshot (open)

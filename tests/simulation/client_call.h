@@ -10,8 +10,8 @@ namespace fencevol {
 inline Task<NbdReply> run_in_client_process(SimulatedCluster& cluster, SimulatedProcess& process,
                                             NbdClient& client,
                                             Callback<NbdClient&, Callback<NbdReply>> start,
-                                            Duration timeout = Duration::max()) {
-  constexpr Duration max_poll_interval = 50ms;
+                                            Duration timeout = Duration::max(),
+                                            Duration max_poll_interval = 50ms) {
   const auto result = std::make_shared<std::optional<NbdReply>>();
   if (process.is_alive()) {
     process.get_main_loop().post([&client, result, start = std::move(start)]() mutable {

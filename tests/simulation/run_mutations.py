@@ -11,7 +11,7 @@ import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -35,7 +35,7 @@ class Mutation:
         return "simulation_test" if self.scenario else "simulate"
 
 
-MUTATIONS = (
+MUTATIONS: tuple[Mutation, ...] = (
     Mutation(
         "I1-no-lease-check",
         "src/host/cache/lease_gate.cpp",
@@ -267,6 +267,22 @@ MUTATIONS = (
         (),
         scenario="*OldDestination.Stores*",
     ),
+)
+# The random operator must find these without a scripted scenario.
+MUTATIONS += tuple(
+    replace(
+        mutation,
+        name=f"operator-{mutation.name}",
+        expected_violations=("content",),
+        options=("--operator", *options),
+        scenario="",
+    )
+    for mutation in MUTATIONS
+    for name, options in [
+        ("I25-flush-ignores-changed-map-blocks", ()),
+        ("I26-merge-with-one-copy", ("--faults=overrides",)),
+    ]
+    if mutation.name == name
 )
 
 

@@ -37,7 +37,7 @@ Status SnapshotModel::record_read(size_t region, ByteView data) {
     std::memcpy(&value, content.data(), sizeof(value));
     const bool is_intact =
         std::ranges::equal(content, make_payload(get_cell_offset(cell), cell_size, value));
-    if (!is_intact || !cells_[cell].contains(value)) {
+    if (!is_intact || (!cells_[cell].contains(value) && !cells_[cell].contains(any_value))) {
       return make_error(ErrorCode::corruption, "offset {} has value {}{}; expected one of {}",
                         get_cell_offset(cell), value, is_intact ? "" : " in part",
                         fmt::join(cells_[cell], ", "));

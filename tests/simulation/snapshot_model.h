@@ -19,6 +19,9 @@ class SnapshotModel {
   static constexpr size_t cell_count = region_count * cells_per_region;
   static constexpr uint64_t disk_size = (region_count + 1) * extent_size;
 
+  // A cell that may have this value may have any.
+  static constexpr uint32_t any_value = UINT32_MAX;
+
   static constexpr uint64_t get_cell_offset(size_t cell) {
     return (cell / cells_per_region + 1) * extent_size + cell % cells_per_region * cell_size -
            cells_per_region / 2 * cell_size;

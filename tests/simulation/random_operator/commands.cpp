@@ -58,7 +58,9 @@ Task<> Commands::run_until_stop() {
       co_await create_disk();
       continue;
     }
-    const Command command = random_.draw_element(commands_);
+    const Command command = context_.cluster.get_time() < context_.merge_phase_end_time
+                                ? Command{&Commands::delete_snapshot, Operand::snapshot, true}
+                                : random_.draw_element(commands_);
     std::vector<ImagePointer> operands = context_.images;
     std::erase_if(operands, [&](const ImagePointer& image) {
       const ImagePointer disk = find_disk(*image);
@@ -290,7 +292,10 @@ Task<> Commands::move_disk(ImagePointer disk) {
     co_return;
   }
   const size_t host = disk->writer ? disk->writer->host : context_.draw_host();
-  const MoveDiskRequest request{disk->name, context_.draw_pair()};
+  const size_t pair_count = context_.get_pair_count();
+  const size_t pair =
+      (to_integer(disk->last_known_pair) + random_.draw_between(1, pair_count - 1)) % pair_count;
+  const MoveDiskRequest request{disk->name, static_cast<PairIndex>(pair)};
   const std::string description =
       fmt::format("move {} to pair {} on host-{}", disk->name, request.destination, host);
   const OperatorContext::Deadline deadline(context_, description);
@@ -304,6 +309,7 @@ Task<> Commands::move_disk(ImagePointer disk) {
   --disk->running_change_count;
   disk->last_change_time = context_.cluster.get_time();
   log_info("operator: {}: {}", description, result ? "success" : result.error().message);
+  disk->last_known_pair = result ? request.destination : disk->last_known_pair;
   const bool is_done = result && result->source != request.destination;
   count_command("move", is_done);
 }

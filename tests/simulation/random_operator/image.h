@@ -41,9 +41,11 @@ class Image {
   uint64_t loss_count = 0;  // How often writes may have been lost.
   uint64_t verified_loss_count = 0;
   std::optional<WriterLocation> writer;
+  std::optional<size_t> former_writer_host;
   Duration last_write_time{};  // When the last VM ended, or `never` while one runs.
   ContentWatch outage_watch;   // Since the start of the last outage that may end with `force`.
 
+  PairIndex last_known_pair{};  // Only selects the destination of a move.
   DiskPolicy policy = DiskPolicy::single_writer;
   // These are empty while they are unknown.
   std::optional<bool> is_write_through = false;

@@ -121,7 +121,9 @@ class Vm {
     if (!is_saved) {
       image_->discard_unsaved_writes();
     }
-    image_->writer.reset();
+    if (image_->writer) {
+      image_->former_writer_host = std::exchange(image_->writer, std::nullopt)->host;
+    }
     for (const size_t host : attachment_hosts_) {
       co_await detach_tokens(context_, host, image_->name);
     }
@@ -186,8 +188,9 @@ class Vm {
       --remaining_request_count_;
       const uint64_t percentile = random_.draw_index(100);
       const size_t region_count = count_regions(session_->get_size());
-      const size_t region =
-          random_.draw_between(std::min(first_region_, region_count - 1), region_count - 1);
+      const size_t region = std::min<size_t>(
+          first_region_ + random_.draw_index(std::min(used_region_count_, region_count)),
+          region_count - 1);
       const size_t read_count =
           random_.draw_chance(0.03) ? std::min<size_t>(3, region_count - region) : 1;
       Task<bool> request =
@@ -261,8 +264,9 @@ class Vm {
   Random& random_ = context_.random;
   const ImagePointer image_;
   const uint64_t read_percentage_ = random_.draw_one_of({10, 30, 30, 80});
-  // The locks of the regions before it stay with the disk's former hosts.
-  const size_t first_region_ = random_.draw_one_of<size_t>({0, 0, 2, 4});
+  // The locks of the other regions stay with the disk's former hosts.
+  const size_t first_region_ = random_.draw_one_of<size_t>({0, 0, 4});
+  const size_t used_region_count_ = random_.draw_one_of<size_t>({1, 3, 8, 8});
   std::unique_ptr<NbdSession> session_;
   std::set<size_t> attachment_hosts_;
   std::map<uint64_t, uint32_t> written_ranges_;  // The length of each write in flight, by offset.
@@ -270,6 +274,7 @@ class Vm {
 };
 
 struct HotBlockClient {
+  size_t host = 0;
   uint64_t offset = 0;
   uint64_t stride = 0;  // Zero for a client of a hot block.
   uint32_t trim_length = 0;
@@ -277,7 +282,7 @@ struct HotBlockClient {
 
 Task<> run_hot_block_client(OperatorContext& context, ImagePointer image, HotBlockClient plan) {
   constexpr uint64_t max_extent_count = 200;
-  NbdSession session(context, image, context.draw_host());
+  NbdSession session(context, image, plan.host);
   bool is_running = co_await session.connect_to_host();
   for (uint64_t index = 0;
        is_running && !context.is_stopping && index * plan.stride < max_extent_count * extent_size;
@@ -325,7 +330,7 @@ Task<bool> verify_image(OperatorContext& context, ImagePointer image) {
 
 Task<> run_hot_block_load(OperatorContext& context) {
   Random& random = context.random;
-  const uint64_t gibibyte_count = random.draw_one_of({1, 4, 12});
+  const uint64_t gibibyte_count = random.draw_one_of({1, 4, 12, 12});
   const auto image = std::make_shared<Image>(context.make_name("hot-"), gibibyte_count * gibibyte,
                                              SnapshotModel{});
   const CreateDisksRequest request{
@@ -334,14 +339,16 @@ Task<> run_hot_block_load(OperatorContext& context) {
            .result) {
     co_return;
   }
-  const size_t hot_client_count = random.draw_between(2, 6);
+  const size_t hot_host_count = random.draw_between(2, 6);
   const uint32_t trim_length = random.draw_one_of<uint32_t>({block_size, block_size, extent_size});
   TaskScope clients;
   for (uint64_t offset = 0; offset < image->size; offset += gibibyte) {
-    for (size_t index = 0; index < hot_client_count; ++index) {
-      clients.spawn(run_hot_block_client(context, image, {offset, 0, trim_length}));
+    for (size_t host = 0; host < hot_host_count; ++host) {
+      clients.spawn(run_hot_block_client(context, image, {host, offset, 0, trim_length}));
     }
-    clients.spawn(run_hot_block_client(context, image, {offset + extent_size, extent_size}));
+    const size_t host =
+        random.draw_between(hot_host_count, context.cluster.get_config().hosts.size() - 1);
+    clients.spawn(run_hot_block_client(context, image, {host, offset + extent_size, extent_size}));
   }
   while (!clients.is_empty()) {
     co_await context.cluster.sleep(100ms);

@@ -13,7 +13,8 @@ Task<bool> run_vm(OperatorContext& context, ImagePointer image, size_t request_c
 // A plain client on a random host reads every region. Returns whether it could.
 Task<bool> verify_image(OperatorContext& context, ImagePointer image);
 
-// Clients on all hosts write and trim a few hot blocks of a new shared disk, beside first writes.
+// Some hosts write and trim one block in each GiB of a new shared disk, and the others send first
+// writes. Requires 7 hosts.
 Task<> run_hot_block_load(OperatorContext& context);
 
 }  // namespace fencevol

@@ -8,6 +8,8 @@ namespace fencevol {
 namespace {
 
 constexpr Duration reconnect_interval = 50ms;
+// A client that learns of its replies later cannot keep a lock busy.
+constexpr Duration max_poll_interval = 3ms;
 
 // Runs a command of its own process. Fails with ErrorCode::unavailable if the host does not answer.
 Task<AttachmentReply> send_attachment_request(OperatorContext& context, size_t host,
@@ -77,7 +79,7 @@ Task<bool> NbdSession::connect_to_host() {
     client.select_allocation_context();
     client.open_export(path, name, /*use_structured_replies=*/true, std::move(done));
   };
-  context_.faults.start_operation(host_);
+  context_.faults.start_operation(host_, image_->former_writer_host);
   is_connecting_ = true;
   Outcome outcome = Outcome::unanswered;
   while (outcome == Outcome::unanswered && is_alive() && !has_opener_exited_) {
@@ -155,7 +157,8 @@ Task<NbdReply> NbdSession::send_request(nbd::RequestHeader header, Bytes payload
   const auto send = [header, payload = std::move(payload)](NbdClient& client, auto done) {
     client.is_open() ? client.send_request(header, payload, std::move(done)) : done(NbdReply{});
   };
-  return run_in_client_process(context_.cluster, *process_, *client_, send);
+  return run_in_client_process(context_.cluster, *process_, *client_, send, Duration::max(),
+                               max_poll_interval);
 }
 
 void NbdSession::end_process() {

@@ -87,6 +87,15 @@ size_t OperatorContext::find_host(const std::string& name) {
   return std::ranges::find(hosts, name, &NodeConfig::name) - hosts.begin();
 }
 
+std::optional<size_t> OperatorContext::find_waiting_host() const {
+  for (const ImagePointer& image : images) {
+    if (image->writer && image->running_request_count != 0) {
+      return image->writer->host;
+    }
+  }
+  return std::nullopt;
+}
+
 Task<> OperatorContext::check_deadlines() {
   while (true) {
     co_await cluster.sleep(200ms);
@@ -103,6 +112,7 @@ Task<> OperatorContext::start_outage() {
   for (const ImagePointer& image : images) {
     image->outage_watch = image->watch_content();
   }
+  merge_phase_end_time = cluster.get_time() + random.draw_one_of<Duration>({0s, 9s});
   co_await cluster.sleep(random.draw_duration(0s, 4s));
 }
 

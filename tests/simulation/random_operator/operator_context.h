@@ -54,7 +54,7 @@ class OperatorContext {
   template <class Request>
   Task<Result<typename Request::Response>> send_request(size_t host, Request request,
                                                         std::optional<PairIndex> pair = {}) {
-    faults.start_operation(host);
+    faults.start_operation(host, find_waiting_host());
     const Duration timeout = faults.is_active() && random.draw_chance(0.3) ? 300ms : admin_timeout;
     return call_host(cluster.get_controller_loop(), cluster.get_config().hosts[host].address,
                      std::move(request), timeout, pair);
@@ -98,6 +98,8 @@ class OperatorContext {
   uint64_t base_offset =
       0;  // Of the modelled range in each disk. All other offsets and sizes exclude it.
   bool has_exited_openers = false;
+  // Until then, only snapshots are deleted, so that a rollback leaves the disks in the model.
+  Duration merge_phase_end_time{};
   bool is_stopping = false;
 
  private:
@@ -106,6 +108,8 @@ class OperatorContext {
 
   static void log_command(const std::string& description, size_t host, const std::string& state);
   size_t find_host(const std::string& name);
+  // Returns the host of a VM that has a request in flight.
+  std::optional<size_t> find_waiting_host() const;
   Task<> check_deadlines();
   Task<> start_outage();
   void apply_rollbacks();

@@ -47,8 +47,9 @@ OperatorPlan draw_plan(uint64_t seed, const RunOptions& options) {
                                     plan.has_hot_blocks ? 8 : random.draw_between(2, 3));
   ClusterConfig& config = plan.config;
   config.volume_size = 64 * gibibyte;
-  config.data_shard_count = random.draw_one_of({1, 2});
-  config.shard_group_count = 1;
+  config.data_shard_count = random.draw_one_of({1, 2, 2});
+  // With two threads, a resync can finish the metadata long before the data.
+  config.shard_group_count = config.data_shard_count;
   if (plan.faults.has_spares) {
     config.spares = {make_node_config("spare-0"), make_node_config("spare-1")};
   }
@@ -95,9 +96,7 @@ class OperatorRun {
     run_phase("snapshot deletion", retry_step(&OperatorRun::delete_snapshots));
     run_phase("moves", retry_step(&OperatorRun::move_disks));
     run_phase("second read-back", retry_step(&OperatorRun::verify_images));
-    for (size_t pair = 0; pair < cluster_.count_pairs(); ++pair) {
-      run_phase("replica comparison", compare_replicas(cluster_.get_pair(pair)));
-    }
+    run_phase("replica comparison", retry_step(&OperatorRun::compare_all_replicas));
     run_phase("disk deletion", retry_step(&OperatorRun::delete_disks));
     run_phase("space check", retry_step(&OperatorRun::check_pairs_are_empty));
     FaultContext& faults = context_.faults.get_context();
@@ -231,6 +230,15 @@ class OperatorRun {
       }
     }
     co_return Status{};
+  }
+
+  // A target whose drive was slow can still be excluded after that fault.
+  Task<Status> compare_all_replicas() {
+    Status status;
+    for (size_t pair = 0; status && pair < cluster_.count_pairs(); ++pair) {
+      status = co_await compare_replicas(cluster_.get_pair(pair));
+    }
+    co_return status;
   }
 
   Task<Status> check_pairs_are_empty() {

@@ -15,10 +15,21 @@ StepFaults::StepFaults(SimulatedCluster& cluster, Workload& workload, const Faul
     : cluster_(cluster),
       plan_(plan),
       context_(cluster, workload),
-      host_faults_{pause_node, pause_node,     stall_target_links, stall_target_links, kill_node,
-                   kill_node,  cut_node_power, reset_connections,  slow_down_links},
-      timer_(cluster.get_controller_loop().create_timer(
-          [this] { tasks_.spawn(run_fault(*std::exchange(operation_host_, nullptr))); })) {
+      host_faults_{pause_node,
+                   pause_node,
+                   stall_target_links,
+                   stall_target_links,
+                   kill_node,
+                   kill_node,
+                   cut_node_power,
+                   reset_connections,
+                   slow_down_links,
+                   slow_down_disk,
+                   reset_host_sessions_repeatedly},
+      timer_(cluster.get_controller_loop().create_timer([this] {
+        operation_host_ = nullptr;
+        tasks_.spawn(run_fault(*faulty_host_));
+      })) {
   // Each run uses a random subset, so that some runs repeat a few kinds of fault many times.
   const Fault kept = context_.random.draw_element(host_faults_);
   std::erase_if(host_faults_,
@@ -34,12 +45,15 @@ Task<> StepFaults::stop_faults() {
   }
 }
 
-void StepFaults::start_operation(size_t host) {
+void StepFaults::start_operation(size_t host, std::optional<size_t> lock_holder) {
   Random& random = context_.random;
   if (is_enabled_ && operation_host_ == nullptr && active_count_ < max_active_count &&
       random.draw_chance(plan_.probability)) {
     operation_host_ = &cluster_.get_node(Role::host, host);
-    remaining_step_count_ = random.draw_between(1, random.draw_one_of({10, 40, 160}));
+    const bool hits_holder = lock_holder && random.draw_chance(0.7);
+    faulty_host_ = &cluster_.get_node(Role::host, hits_holder ? *lock_holder : host);
+    remaining_step_count_ = random.draw_between(
+        1, hits_holder ? random.draw_one_of({4, 40}) : random.draw_one_of({10, 40, 160}));
   }
 }
 

@@ -20,7 +20,8 @@ class StepFaults {
   void start_faults() { is_enabled_ = true; }
   // Returns when the last fault has been undone.
   Task<> stop_faults();
-  void start_operation(size_t host);
+  // `lock_holder` is another host that holds or awaits locks which the operation may need.
+  void start_operation(size_t host, std::optional<size_t> lock_holder = {});
   bool is_active() const { return active_count_ != 0; }
   // An operation has 5 s, or until 30 s after the last fault if that is later.
   bool is_overdue(Duration start_time) const;
@@ -40,6 +41,7 @@ class StepFaults {
   std::vector<Fault> host_faults_;
   bool is_enabled_ = false;
   ClusterNode* operation_host_ = nullptr;
+  ClusterNode* faulty_host_ = nullptr;
   uint64_t remaining_step_count_ = 0;
   size_t active_count_ = 0;
   size_t stop_count_ = 0;  // The active faults that wait for a clean stop.

@@ -1,6 +1,7 @@
 // A rollback keeps the metadata of a resize or a merge, and loses the data that was written with
 // it.
 #include "host/host_admin.h"
+#include "known_bugs/known_bug.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -33,15 +34,30 @@ class ResizeRollback : public Scenario {
 
   // The first shard group holds the disk's data, and another one the metadata.
   void force_second_target_with_new_metadata() {
-    for (const auto& loop : get_target(0).process->get_loops()) {
-      if (loop->get_name().ends_with("shard-group-0")) {
-        loop->pause_loop();
-      }
-    }
+    pause_source_loop("shard-group-0");
     cluster.start_node(get_target(1));
     ASSERT_TRUE(simulator.run_until([&] {
       return cluster.get_observer().get_view().get_shard(metadata_shard).is_in_sync(TargetId{1});
     }));
+    force_second_target();
+  }
+
+  void force_second_target_with_new_data() {
+    pause_source_loop("shard-group-2");  // It has the metadata shard.
+    cluster.start_node(get_target(1));
+    simulator.run_for(2s);
+    force_second_target();
+  }
+
+  void pause_source_loop(std::string_view name) {
+    for (const auto& loop : get_target(0).process->get_loops()) {
+      if (loop->get_name().ends_with(name)) {
+        loop->pause_loop();
+      }
+    }
+  }
+
+  void force_second_target() {
     get_target(0).machine.cut_power();
     simulator.run_for(3s);
     ASSERT_TRUE(simulator.run_task(
@@ -88,6 +104,23 @@ TEST_F(ResizeRollback, SnapshotDeletionBeforeItUndoesNoEarlierWrite) {
   run_command(DeleteSnapshotsRequest{{snapshot}});
   force_second_target_with_new_metadata();
   EXPECT_EQ(read_block(open_client(1), 0), value);
+}
+
+TEST_F(ResizeRollback, TrimUnderASnapshotIsKeptOrLost) {
+  const CellValue snapshot_value = read_block(open_client(0), 0);
+  run_command(CreateSnapshotsRequest{{history.disks[disk].name + "@old"}});
+  Client& writer = open_client(0);
+  const CellValue value = save_blocks(writer, 0);
+  simulator.run_for(1s);
+  stop_second_target();
+  ASSERT_EQ(run_request(writer, OperationKind::trim, CellRange::make_blocks(0, blocks_per_extent)),
+            Outcome::success);
+  ASSERT_EQ(run_request(writer, OperationKind::flush), Outcome::success);
+  force_second_target_with_new_data();
+  const CellValue actual = read_block(open_client(1), 0);
+  history.operations.pop_back();  // The checkers would report it too.
+  ASSERT_TRUE(actual == value || actual == zero_value || actual == snapshot_value);
+  expect_bug("K1371", actual == snapshot_value, "the block has the snapshot's content");
 }
 
 }  // namespace
