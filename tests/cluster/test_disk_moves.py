@@ -304,27 +304,15 @@ def test_stale_plain_client_is_refused_after_its_host_has_lost_the_registry(clus
 
 
 def test_disk_stays_for_a_plain_client_that_the_destination_would_refuse(cluster):
-    """Only the summary in the destination lists this process, and that pair answers last."""
+    """The host loses only the destination's registry, whose summary lists this process."""
     host = cluster.hosts[1]
     cluster.run_cli("disk", "create", "other", "--size", MIB, "--pair", 1)
-    # Without any registry file of the destination, the open below would wait for that pair.
-    run_qemu_io(host, "other", "read 0 4k")
+    _handle, _other_handle = connect_handle(host, "vm"), connect_handle(host, "other")
     host.stop_process()
-    outdated_directory = cluster.scratch_directory / "runtime"
-    shutil.copytree(cluster.get_runtime_directory(host), outdated_directory)
-    host.start_process()
-    other_handle = connect_handle(host, "other")
-    other_handle.pwrite(b"\1" * 4096, 0)
-    cluster.cut_power([host])
-    shutil.copytree(outdated_directory, cluster.get_runtime_directory(host))
-    cluster.run_cli("host", "fence", host.name)
-    for target in get_targets(cluster, 1):
-        target.pause_process()
+    (registry_path,) = cluster.get_runtime_directory(host).glob("*1/clients")
+    registry_path.unlink()
     host.start_process()
     with open_disk(host, "vm") as handle:
-        for target in get_targets(cluster, 1):
-            target.resume_process()
-        cluster.run_cli("wait")
         assert "is stale in pair 1" in refuse_move(cluster)
         handle.pwrite(b"\2" * 4096, 0, nbd.CMD_FLAG_FUA)
 
