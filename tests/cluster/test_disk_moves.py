@@ -307,8 +307,9 @@ def test_disk_stays_for_a_plain_client_that_the_destination_would_refuse(cluster
     """The host loses only the destination's registry, whose summary lists this process."""
     host = cluster.hosts[1]
     cluster.run_cli("disk", "create", "other", "--size", MIB, "--pair", 1)
-    _handle, _other_handle = connect_handle(host, "vm"), connect_handle(host, "other")
+    handles = [connect_handle(host, disk) for disk in ("vm", "other")]
     host.stop_process()
+    del handles
     (registry_path,) = cluster.get_runtime_directory(host).glob("*1/clients")
     registry_path.unlink()
     host.start_process()
