@@ -29,6 +29,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [runtime-versions](runtime-versions.md): How a host notices that its runtime files have older content
 - [spares](spares.md): Who assigns a spare, and how the replaced target stays out
 - [slow-targets](slow-targets.md): Excluding a target whose disk, link or reads are far worse than its peer's
+- [overload-and-liveness](overload-and-liveness.md): One rule that extends every failure timeout of an overloaded node
 - [saturation](saturation.md): Why saturated machines got running hosts fenced and targets excluded
 
 ## Replication and the store

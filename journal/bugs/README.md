@@ -523,3 +523,6 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1430](K1430-paused-joiner-slows-all-writers.md): A pause of a joiner gave every writer the lowest rate
 - [K1350](K1350-crash-during-a-detach.md): A crash during `detach --migrated` or `--saved` defeats its repetition
 - [K1371](K1371-rolled-back-trim-exposes-the-snapshot.md): After `force`, a trimmed extent can read as its snapshot (open)
+- [K730](K730-overload-excludes-running-targets.md): An overload gets running targets excluded and hosts fenced (partly open)
+- [K833](K833-concurrent-creations-time-out.md): Concurrent `disk create` commands time out (open)
+- [K1400](K1400-reconnect-counts-as-an-exit.md): A target that replaced its connections to the monitors counted as exited

@@ -77,7 +77,8 @@ struct TargetHeartbeat {
   uint32_t replacement_count = 0;  // Of the view that assigned this spare; zero for other targets.
   std::string failure_domain;
   Duration peer_round_trip{};  // See LinkProber.
-  // A majority of the monitors usually answers a heartbeat within this time.
+  // A majority of the monitors usually answers a heartbeat within this time. It is at least the
+  // sender's OverloadEvidence::delay.
   Duration monitor_round_trip = Duration::max();
 };
 

@@ -140,9 +140,9 @@ void HeartbeatClient::run_tick() {
   timer_->start(is_batched ? multiplexers_->get_tick_delay(get_tick_interval())
                            : get_tick_interval());
   const TimePoint now = context_.loop.get_time();
-  scheduling_delays_.record_sample(now - last_tick_time_.value_or(now) - get_tick_interval(), now);
+  const Duration tick_delay = now - last_tick_time_.value_or(now) - get_tick_interval();
   last_tick_time_ = now;
-  const bool was_stuck = std::exchange(is_stuck_, !probe_served_loops());
+  const bool was_stuck = std::exchange(is_stuck_, !probe_served_loops(tick_delay));
   if (is_stuck_) {
     if (!was_stuck) {
       increment_counter<"membership.served_loop_stuck">();
@@ -157,19 +157,44 @@ void HeartbeatClient::run_tick() {
 }
 
 // Returns false if a loop is stuck. A loop that is merely busy still runs its probe.
-bool HeartbeatClient::probe_served_loops() {
-  const uint32_t stuck_tick_count = count_ticks(context_.node.settings.lease_timeout);
+bool HeartbeatClient::probe_served_loops(Duration tick_delay) {
   const std::scoped_lock lock(mutex_);
-  bool is_responsive = true;
+  Duration stall{};
+  Duration delay = std::max(tick_delay, Duration{});
   for (ServedLoop& served : served_loops_) {
-    const uint32_t tick_count = served.probe_tick_count++;
-    if (tick_count == 0) {
-      served.loop.post([&served] { served.probe_tick_count = 0; });
-    }
-    scheduling_delays_.record_sample(tick_count * get_tick_interval(), context_.loop.get_time());
-    is_responsive = is_responsive && tick_count < stuck_tick_count;
+    const LoopWatchdog::Sample sample = served.watchdog.run_tick(get_tick_interval());
+    stall = std::max(stall, sample.stall);
+    delay = std::max(delay, sample.delay);
   }
-  return is_responsive;
+  const TimePoint now = context_.loop.get_time();
+  scheduling_delays_.record_sample(std::max(tick_delay, stall), now);
+  thread_delays_.record_sample(delay, now);
+  const Duration thread_delay = thread_delays_.compute_sustained_latency(now);
+  update_overload(thread_delay, now);
+  const Settings& settings = context_.node.settings;
+  return stall / get_tick_interval() <
+         count_ticks(extend_timeout(settings.lease_timeout, thread_delay, settings.stall_timeout));
+}
+
+// A burst can fill a queue before any late answer shows it. A cut would leave the link idle.
+void HeartbeatClient::update_overload(Duration thread_delay, TimePoint now) {
+  saturation_.record_sample(context_.runtime.get_network_traffic(), now);
+  is_saturated_ = saturation_.is_saturated();
+  Duration queue_delay{};
+  if (is_saturated_) {
+    std::vector<uint32_t> tick_counts(links_.size());
+    std::ranges::transform(links_, tick_counts.begin(), &MonitorLink::silent_tick_count);
+    std::ranges::sort(tick_counts);
+    queue_delay = tick_counts[get_majority(links_.size()) - 1] * get_tick_interval();
+  }
+  overload_delay_ = std::max(thread_delay, queue_delay);
+}
+
+// A new connection would wait in the same queues, several times.
+Duration HeartbeatClient::compute_silence_timeout(const MonitorLink& link, Duration timeout) const {
+  const Duration round_trip = link.round_trips.compute_sustained_latency(context_.loop.get_time());
+  return extend_timeout(timeout, std::max(round_trip, overload_delay_.load()),
+                        context_.node.settings.stall_timeout);
 }
 
 void HeartbeatClient::maintain_link(MonitorId monitor) {
@@ -214,8 +239,10 @@ void HeartbeatClient::check_connection(MonitorId monitor) {
   const bool is_overloaded = link.unacknowledged_tick_count < relay_tick_count &&
                              (link.retry_count > 1 || !stream.is_established());
   // The monitor may have another address. Spare streams try only the present one.
-  if (link.silent_tick_count >
-      count_ticks(is_overloaded ? link.overload_timeout : get_link_timeout())) {
+  if (link.silent_tick_count > relay_tick_count &&
+      link.silent_tick_count >
+          count_ticks(compute_silence_timeout(
+              link, is_overloaded ? link.overload_timeout : get_link_timeout()))) {
     increment_counter<"membership.monitor_link_timeout">();
     close_link(monitor, {ErrorCode::timeout, "no answer to heartbeats"});
     link.reconnect_tick_count = 0;
@@ -372,13 +399,13 @@ void HeartbeatClient::send_heartbeats() {
                 .view_version = view_ ? view_->version : 0,
                 .confirmed_cold_start = view_ ? view_->confirmed_cold_start : Generation{}};
   auto& heartbeat = std::get<Heartbeat>(message);
-  const Duration round_trip = compute_majority_round_trip(now);
+  const Duration round_trip = std::max(compute_majority_round_trip(now), overload_delay_.load());
   {
     const std::scoped_lock lock(mutex_);
     heartbeat.member = content_.member;
     if (auto* target = std::get_if<TargetHeartbeat>(&heartbeat.member)) {
       target->adopted_view_id = get_adopted_view_id();
-      target->monitor_round_trip = round_trip;
+      target->monitor_round_trip = std::max(target->monitor_round_trip, round_trip);
     } else if (round_trip != Duration::max()) {
       std::get<HostHeartbeat>(heartbeat.member).monitor_round_trip = round_trip;
     }

@@ -8,9 +8,12 @@
 #include <vector>
 
 #include "cluster/heartbeat.h"
+#include "cluster/loop_watchdog.h"
 #include "cluster/monitor_locator.h"
 #include "cluster/multiplexing/multiplexer.h"
+#include "cluster/overload.h"
 #include "cluster/renewable_lease.h"
+#include "cluster/saturation_detector.h"
 #include "protocol/connection.h"
 #include "runtime/loop/recent_maximum.h"
 #include "runtime/net/spare_streams.h"
@@ -39,6 +42,9 @@ class HeartbeatClient {
   // Covers every floor that was saved before the process started. Requires a published view.
   const Floors& get_initial_floors() const { return initial_floors_; }
 
+  // The delay is the wait of this process for a processor, or for its saturated link.
+  OverloadEvidence get_overload() const { return {overload_delay_, is_saturated_}; }
+
   // Sends no heartbeats while `loop` is stuck. Calls `on_view`, unless it is null, on `loop` with
   // the current view and with newer ones, except for those that `is_usable` rejects.
   void serve_loop(EventLoop& loop, Callback<ViewPointer> on_view,
@@ -66,8 +72,7 @@ class HeartbeatClient {
     EventLoop& loop;
     Callback<ViewPointer> on_view;
     Function<bool(const View&)> is_usable;
-    // Ticks since the loop was sent a probe that it has not run yet; zero if there is none.
-    std::atomic<uint32_t> probe_tick_count = 0;
+    LoopWatchdog watchdog{loop};
     bool is_view_posted = false;            // Guarded by mutex_, like the next.
     std::optional<ViewId> adopted_view_id;  // The oldest view that `on_view` may be using.
   };
@@ -100,7 +105,8 @@ class HeartbeatClient {
   };
 
   void run_tick();
-  bool probe_served_loops();
+  bool probe_served_loops(Duration tick_delay);
+  void update_overload(Duration thread_delay, TimePoint now);
   void maintain_link(MonitorId monitor);
   void check_connection(MonitorId monitor);
   void probe_other_address(MonitorId monitor);
@@ -124,12 +130,15 @@ class HeartbeatClient {
   Duration compute_majority_round_trip(TimePoint now) const;
   uint32_t count_ticks(Duration duration) const;
   Duration get_link_timeout() const { return context_.node.settings.lease_timeout * 4 / 5; }
+  Duration compute_silence_timeout(const MonitorLink& link, Duration timeout) const;
 
   const NodeContext context_;  // Of the heartbeat thread.
   const Incarnation incarnation_;
   const bool is_host_;
   MultiplexerTable* const multiplexers_;            // Null in a target.
   std::atomic<uint32_t> unconfirmed_monitors_ = 0;  // A bit for each MonitorId.
+  std::atomic<Duration> overload_delay_{};
+  std::atomic<bool> is_saturated_ = false;
 
   std::mutex mutex_;
   Content content_;
@@ -154,6 +163,8 @@ class HeartbeatClient {
   uint64_t sequence_ = 0;
   std::optional<TimePoint> last_tick_time_;
   RecentMaximum scheduling_delays_{delay_period};
+  LatencyHistory thread_delays_;  // The longest of each tick.
+  SaturationDetector saturation_{context_.node.settings.target_timeout};
   bool is_stuck_ = false;
 };
 

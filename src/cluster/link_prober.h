@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cluster/member.h"
+#include "cluster/saturation_detector.h"
 #include "protocol/connection.h"
 
 namespace fencevol {
@@ -36,27 +37,37 @@ class RoundTripWindow {
 // Used on `context.loop` only.
 class LinkProber {
  public:
-  // `on_round_trip` receives RoundTripWindow::compute_sustained_round_trip() at every probe.
-  LinkProber(const NodeContext& context, TargetId self, Callback<Duration> on_round_trip);
+  // At every probe, `on_result` receives RoundTripWindow::compute_sustained_round_trip() of the
+  // probes that no overload has delayed, and the overload of the peer and the link.
+  LinkProber(const NodeContext& context, TargetId self,
+             Function<OverloadEvidence()> get_own_overload,
+             Callback<Duration, OverloadEvidence> on_result);
 
   void adopt_view(ViewPointer view);
 
  private:
   struct Probe {
-    uint8_t unused = 0;
+    // In an answer: the sender's OverloadEvidence. Release 0.3.0 returns the request's zero.
+    uint8_t overload = 0;
   };
   using ProbeConnection = Connection<Probe, Probe>;
 
   void accept_stream(std::unique_ptr<Stream> stream);
   void send_probe();
-  void finish_probe();
+  Probe make_answer();
+  void finish_probe(Probe answer);
+  OverloadEvidence compute_peer_overload() const;
   void close_connection();
 
   const NodeContext context_;
   const TargetId self_;
   const Duration timeout_;
-  Callback<Duration> on_round_trip_;
+  Function<OverloadEvidence()> get_own_overload_;
+  Callback<Duration, OverloadEvidence> on_result_;
   RoundTripWindow window_;
+  SaturationDetector recent_rate_;  // Whether a high rate has stayed as it was a few seconds ago.
+  LatencyHistory queue_delays_;     // The round trips that a saturation explains, and else zeros.
+  OverloadEvidence peer_overload_;  // As of the last answer on `connection_`.
   std::unique_ptr<Listener> listener_;
   std::map<uint64_t, std::unique_ptr<ProbeConnection>> echo_connections_;
   uint64_t next_connection_id_ = 0;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/callback.h"
+#include "cluster/overload.h"
 #include "cluster/reports.h"
 #include "runtime/node_context.h"
 
@@ -104,6 +105,8 @@ class TargetMember {
   virtual TargetId get_target_id() const = 0;
   virtual Incarnation get_incarnation() const = 0;
   virtual const Lease& get_lease() const = 0;
+  // Of this target, its peer, and the link between them.
+  virtual OverloadEvidence get_pair_overload() const = 0;
   // Whether `view` names this machine as the target. The target acts on no other view (I16).
   virtual bool is_named_in(const View& view) const = 0;
   // Calls `on_view` on `loop` with the current view, once there is one, and with each newer view,

@@ -44,7 +44,8 @@ class HeartbeatTargetMember final : public TargetMember {
                                  .boot_id = boot_id_,
                                  .name = context.node.name,
                                  .replacement_count = context.node.replacement_count,
-                                 .failure_domain = context.node.failure_domain},
+                                 .failure_domain = context.node.failure_domain,
+                                 .monitor_round_trip = {}},
                  lease_},
                 {.heartbeat_loop = &heartbeat_context_.loop}) {
     client_.serve_loop(context.loop, nullptr);
@@ -54,6 +55,9 @@ class HeartbeatTargetMember final : public TargetMember {
   TargetId get_target_id() const override { return target_; }
   Incarnation get_incarnation() const override { return client_.get_incarnation(); }
   const Lease& get_lease() const override { return *lease_; }
+  OverloadEvidence get_pair_overload() const override {
+    return client_.get_overload().combine_with({peer_delay_, is_peer_saturated_});
+  }
   bool is_view_unconfirmed() const override { return client_.is_view_unconfirmed(); }
   bool is_named_in(const View& view) const override {
     return to_integer(target_) < view.targets.size() &&
@@ -125,12 +129,18 @@ class HeartbeatTargetMember final : public TargetMember {
 
  private:
   void start_prober() {
-    prober_.emplace(heartbeat_context_, target_, [this](Duration round_trip) {
-      client_.edit_content([round_trip](HeartbeatClient::Content& content) {
-        std::get<TargetHeartbeat>(content.member).peer_round_trip = round_trip;
+    const auto on_result = [this](Duration round_trip, OverloadEvidence peer) {
+      peer_delay_ = peer.delay;
+      is_peer_saturated_ = peer.is_saturated;
+      client_.edit_content([&](HeartbeatClient::Content& content) {
+        auto& heartbeat = std::get<TargetHeartbeat>(content.member);
+        heartbeat.peer_round_trip = round_trip;
+        heartbeat.monitor_round_trip = peer.delay;  // The client raises it.
         return false;
       });
-    });
+    };
+    prober_.emplace(
+        heartbeat_context_, target_, [this] { return client_.get_overload(); }, on_result);
     client_.serve_loop(heartbeat_context_.loop,
                        [this](ViewPointer view) { prober_->adopt_view(std::move(view)); });
   }
@@ -139,6 +149,8 @@ class HeartbeatTargetMember final : public TargetMember {
   const BootId boot_id_;
   const std::shared_ptr<RenewableLease> lease_;
   const NodeContext heartbeat_context_;
+  std::atomic<Duration> peer_delay_{};
+  std::atomic<bool> is_peer_saturated_ = false;
   HeartbeatClient client_;
   std::optional<LinkProber> prober_;
 };

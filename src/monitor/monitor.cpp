@@ -13,8 +13,6 @@
 namespace fencevol {
 namespace {
 
-constexpr Duration min_tick_interval = 40ms;
-constexpr Duration tick_jitter = 20ms;
 constexpr Duration reload_interval = 200ms;
 constexpr Duration spare_offer_lifetime = 3 * max_spare_offer_interval;
 constexpr uint64_t cleanup_tick_count = 100;
@@ -415,7 +413,7 @@ void Monitor::run_tick() {
   tick_timer_->start(min_tick_interval +
                      Duration(context_.loop.get_random() % tick_jitter.count()));
   registry_.advance_time(now);
-  links_.run_tick();
+  links_.run_tick(consensus_.get_longest_peer_timeout());
   consensus_.record_write_progress(file_->get_first_write_time());
   consensus_.set_floor_stall(floors_.get_save_stall(now));
   consensus_.run_tick(now);

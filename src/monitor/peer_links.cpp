@@ -44,9 +44,10 @@ uint64_t PeerLinks::add_link(std::unique_ptr<Stream> stream, std::optional<Monit
   return id;
 }
 
-void PeerLinks::run_tick() {
+void PeerLinks::run_tick(Duration consensus_timeout) {
   const TimePoint now = context_.loop.get_time();
-  const Duration link_timeout = std::max(context_.node.settings.lease_timeout, 2 * peer_timeout);
+  const Duration link_timeout =
+      std::max(context_.node.settings.lease_timeout, 2 * consensus_timeout);
   for (auto next = links_.begin(); next != links_.end();) {
     const auto& [id, link] = *next++;
     if (now - link.receive_time > link_timeout) {

@@ -44,7 +44,7 @@ class PeerLinks {
 
   Status listen();
   // Closes silent connections and opens missing ones.
-  void run_tick();
+  void run_tick(Duration consensus_timeout);
   // Whether there is a connection with room in its output queue.
   bool can_send(MonitorId peer) const;
   // Returns the address that the connected process has; empty if none has been heard.

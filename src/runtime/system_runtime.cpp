@@ -42,6 +42,7 @@ class SystemLoop final : public EventLoop {
     std::random_device device;
     std::seed_seq seed{device(), device(), device(), device()};
     random_.seed(seed);
+    FENCEVOL_CHECK(::pthread_getcpuclockid(::pthread_self(), &cpu_clock_) == 0);
   }
 
   TimePoint get_time() const override { return read_boot_clock(); }
@@ -64,6 +65,7 @@ class SystemLoop final : public EventLoop {
     }
   }
   Duration get_longest_turn() const override { return reactor_.get_longest_turn(); }
+  Duration get_cpu_time() const override { return read_clock(cpu_clock_); }
 
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override {
     return std::make_unique<ReactorTimer>(reactor_, std::move(on_expiry));
@@ -103,6 +105,7 @@ class SystemLoop final : public EventLoop {
   FileTable& files_;
   CpuPool& cpus_;
   std::mt19937_64 random_;
+  clockid_t cpu_clock_{};
 };
 
 // Returns the eventfd that the signal handler writes. It is never closed.
@@ -161,6 +164,16 @@ class UringRuntime final : public SystemRuntime {
 
   size_t get_cpu_count() const override {
     return CPU_COUNT(&cpus_.shared_cpus) + cpus_.exclusive_cpus.size();
+  }
+
+  NetworkTraffic get_network_traffic() override {
+    const std::scoped_lock lock(mutex_);
+    NetworkTraffic traffic;
+    for (const auto& reactor : reactors_) {
+      traffic.received_bytes += reactor->get_traffic().received_bytes;
+      traffic.sent_bytes += reactor->get_traffic().sent_bytes;
+    }
+    return traffic;
   }
 
   Status create_file(const std::string& path, uint64_t size) override {

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/counters.h"
 #include "cluster/heartbeat.h"
+#include "cluster/overload.h"
 
 namespace fencevol {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 constexpr Duration campaign_delay = 150ms;
 constexpr Backoff campaign_backoff{4 * campaign_delay, 16 * campaign_delay};
 constexpr Duration resignation_duration = 16 * campaign_delay;
+constexpr Duration max_peer_timeout = 10 * peer_timeout;
 
 }  // namespace
 
@@ -37,9 +39,13 @@ Consensus::Consensus(MonitorId self, size_t file_monitor_count, Incarnation proc
 // I16: every majority is counted through this function, so none includes a superseded monitor.
 const ConsensusStatus* Consensus::find_status(MonitorId peer_id, TimePoint now) const {
   const Peer& peer = peers_[to_integer(peer_id)];
-  const bool is_valid = peer.receive_time && now - *peer.receive_time < peer_timeout &&
+  const bool is_valid = peer.receive_time && now - *peer.receive_time < peer.timeout &&
                         !state_.generations.is_superseded(peer_id, peer.status->generations);
   return is_valid ? &*peer.status : nullptr;
+}
+
+Duration Consensus::get_longest_peer_timeout() const {
+  return std::ranges::max_element(peers_, {}, &Peer::timeout)->timeout;
 }
 
 template <class Predicate>
@@ -145,6 +151,11 @@ void Consensus::handle_message(MonitorId sender, ConsensusMessage message, TimeP
     peer.sent_ballot = {};  // It may have ignored the view of a superseded monitor.
   }
   peer.status = message.status;
+  // Punctual statuses are no samples, because they are so many that they would displace the others.
+  const Duration delay = now - peer.receive_time.value_or(now) - min_tick_interval - tick_jitter;
+  if (delay >= tick_jitter) {
+    peer.delays.record_sample(delay, now);
+  }
   peer.receive_time = now;
   record_generations(message.status.generations);
   // I22: a disk with the views that the cold start lacks has returned, so the cold start repeats.
@@ -248,10 +259,15 @@ void Consensus::propose(View view) {
 }
 
 void Consensus::run_tick(TimePoint now) {
+  for (Peer& peer : peers_) {
+    peer.timeout =
+        extend_timeout(peer_timeout, peer.delays.compute_sustained_latency(now), max_peer_timeout);
+  }
   if (is_leader()) {
     // The limit follows the disk's latency, so that a cluster of slow disks keeps a leader.
     const bool is_disk_stalled =
-        writing_ && now - write_time_ > std::max(peer_timeout, 3 * last_write_duration_);
+        writing_ &&
+        now - write_time_ > std::max(get_longest_peer_timeout(), 3 * last_write_duration_);
     if (is_disk_stalled || !has_majority(now, [](const auto&) { return true; })) {
       increment_counter<"membership.leader_resigned">();
       role_ = ConsensusRole::follower;

@@ -12,12 +12,17 @@
 #include "base/error.h"
 #include "base/time.h"
 #include "cluster/generations.h"
+#include "cluster/latency_history.h"
 #include "cluster/member.h"
 
 namespace fencevol {
 
-// A monitor that has not been heard for this long is neither followed nor counted for quorum.
+// A monitor that has not been heard for this long is neither followed nor counted for quorum. An
+// overload extends it.
 inline constexpr Duration peer_timeout = 400ms;
+// At each tick, a monitor sends its status to every peer.
+inline constexpr Duration min_tick_interval = 40ms;
+inline constexpr Duration tick_jitter = 20ms;
 
 // Identifies one proposed view.
 struct Ballot {
@@ -147,6 +152,8 @@ class Consensus {
   const ViewPointer& get_committed_view() const { return committed_view_; }
   // Returns null unless `peer` is connected, and its status is recent and not superseded.
   const ConsensusStatus* find_status(MonitorId peer, TimePoint now) const;
+  // Returns the longest peer_timeout of any peer, with its extension.
+  Duration get_longest_peer_timeout() const;
   // Whether `peer` has reported its state after it recorded this monitor's generation.
   bool has_reported(MonitorId peer) const;
 
@@ -155,6 +162,8 @@ class Consensus {
     std::optional<ConsensusStatus> status;
     std::optional<TimePoint> receive_time;  // Reset when the connection closes.
     Ballot sent_ballot;                     // Of the last view sent on this connection.
+    LatencyHistory delays;  // By which the gaps between its statuses have exceeded a tick.
+    Duration timeout = peer_timeout;
   };
 
   // Counts this monitor, and the peers with a current disk and a recent status that `matches`.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "cluster/overload.h"
+
 namespace fencevol {
 namespace {
 
@@ -67,6 +69,14 @@ class MajorityEvaluator {
 };
 
 }  // namespace
+
+Duration MemberEvidence::get_extended_timeout(Duration timeout, const Settings& settings) const {
+  const auto get_round_trip = [](const auto& member) { return member.monitor_round_trip; };
+  const Duration delay =
+      heartbeat != nullptr ? std::visit(get_round_trip, heartbeat->member) : Duration::max();
+  return delay == Duration::max() ? timeout
+                                  : extend_timeout(timeout, delay, settings.stall_timeout);
+}
 
 const HostShardReport* HostEvidence::find_report(ShardId shard) const {
   const HostHeartbeat* host = find_heartbeat();

@@ -11,6 +11,9 @@
 namespace fencevol {
 
 struct MemberEvidence {
+  // Returns `timeout`, extended by the delay in the last heartbeat.
+  Duration get_extended_timeout(Duration timeout, const Settings& settings) const;
+
   Presence presence;
   const Heartbeat* heartbeat = nullptr;  // The last one, of any age; null if there is none.
   bool is_recent = false;                // The process was heard within a few heartbeat intervals.

@@ -123,12 +123,22 @@ Duration HostDelays::get_allowance(size_t index) const {
   if (timers_.hosts[index].is_silence_shared) {
     delay = std::max(confirmed_delay_, settings_.fence_timeout / 6);
   }
-  // Late answers prove that the host runs behind a bad link, so they need no second host.
-  const HostHeartbeat* heartbeat = evidence_.hosts[index].find_heartbeat();
-  const bool has_bad_link =
-      heartbeat != nullptr && heartbeat->monitor_round_trip >= get_min_delay();
-  return std::max(compute_allowance(delay),
-                  has_bad_link ? settings_.stall_timeout - settings_.fence_timeout : Duration{});
+  return std::max(compute_allowance(delay), compute_extension(evidence_.hosts[index]));
+}
+
+// An overloaded primary reads a host's messages late.
+Duration HostDelays::get_progress_allowance(size_t index) const {
+  Duration allowance = get_allowance(index);
+  for (const TargetEvidence& target : evidence_.targets) {
+    if (may_be_running(index) && target.is_recent) {
+      allowance = std::max(allowance, compute_extension(target));
+    }
+  }
+  return allowance;
+}
+
+Duration HostDelays::compute_extension(const MemberEvidence& member) const {
+  return member.get_extended_timeout(settings_.fence_timeout, settings_) - settings_.fence_timeout;
 }
 
 void HostDelays::update_late_host(size_t index, bool is_unresponsive) {

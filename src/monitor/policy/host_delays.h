@@ -18,6 +18,8 @@ class HostDelays {
   Duration get_silence(size_t index) const;
   // Returns by how much delays extend the host's `fence_timeout`.
   Duration get_allowance(size_t index) const;
+  // The same for a host that a primary reports as unresponsive.
+  Duration get_progress_allowance(size_t index) const;
   // Whether a saturated or lossy link explains that the running host shows a primary no progress.
   bool is_late_by_congestion(size_t index, Duration unresponsive_duration) const;
 
@@ -27,6 +29,7 @@ class HostDelays {
   Duration get_min_delay() const { return settings_.fence_timeout / 5; }
   Duration get_delay(size_t index) const;
   Duration compute_allowance(Duration delay) const;
+  Duration compute_extension(const MemberEvidence& member) const;
   void record_silences();
   void collect_delays();
   void update_late_host(size_t index, bool is_unresponsive);

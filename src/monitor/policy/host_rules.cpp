@@ -127,7 +127,7 @@ class HostRules {
     }
     const Duration unresponsive_duration = timers.unresponsive.update(
         fence_reports_[index].unresponsive_shard.has_value(), evidence_.now);
-    if (unresponsive_duration < delays_->get_allowance(index) ||
+    if (unresponsive_duration < delays_->get_progress_allowance(index) ||
         delays_->is_late_by_congestion(index, unresponsive_duration)) {
       return true;
     }

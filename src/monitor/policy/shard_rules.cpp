@@ -201,7 +201,7 @@ class ShardRules {
   // has every commit, so it is in sync, and takes over as any backup does.
   bool withdraw_unused_arbitration() {
     if (entry_.unconfirmed_exclusions.empty() || entry_.in_sync.size() != 1 ||
-        evidence_.get_target(entry_.primary).presence.silence < settings_.target_timeout) {
+        !health_.is_silent(entry_.primary)) {
       return false;
     }
     const TargetId loser = entry_.unconfirmed_exclusions.front();
@@ -293,12 +293,15 @@ class ShardRules {
   bool apply_exclusion_requests() {
     std::optional<TargetId> contender;
     bool is_single_link_silent = true;
+    Duration timeout{};
     for (const TargetId requester : entry_.in_sync) {
       if (const ShardChange* request = find_exclusion_request(requester)) {
         if (apply_uncontested_exclusion(requester, *request)) {
           return true;
         }
         contender = requester;
+        timeout =
+            std::max({timeout, health_.get_timeout(requester), health_.get_timeout(request->peer)});
         is_single_link_silent = is_single_link_silent &&
                                 request->reason == ExclusionReason::peer_silent &&
                                 health_.has_working_link(requester, request->peer);
@@ -307,6 +310,11 @@ class ShardRules {
     const Duration conflict_duration =
         timers_.arbitration.update(contender.has_value(), evidence_.now);
     if (!contender) {
+      return false;
+    }
+    // The requester has waited for target_timeout.
+    if (conflict_duration < timeout - settings_.target_timeout) {
+      increment_counter<"membership.arbitration_waits_for_overload">();
       return false;
     }
     if (is_single_link_silent &&
@@ -319,7 +327,13 @@ class ShardRules {
 
   bool apply_uncontested_exclusion(TargetId requester, const ShardChange& request) {
     const TargetId peer = request.peer;
-    const Presence& presence = evidence_.get_target(peer).presence;
+    const TargetEvidence& target = evidence_.get_target(peer);
+    // A running target also closes its connections to monitors whose answers are late.
+    const bool is_late =
+        target.is_unanswered || health_.get_timeout(peer) > settings_.target_timeout;
+    const bool is_timeout = request.reason == ExclusionReason::peer_silent ||
+                            request.reason == ExclusionReason::peer_stalled;
+    const bool has_exited = target.presence.is_disconnected && !(is_late && is_timeout);
     if (!entry_.is_in_sync(peer)) {
       increment_counter<"membership.peer_addition_settled">();
       exclude_target(peer, requester, "is not in sync");
@@ -335,10 +349,10 @@ class ShardRules {
     } else if (request.reason == ExclusionReason::peer_slow) {
       increment_counter<"membership.excluded_slow">();
       exclude_target(peer, requester, describe_reason(request.reason));
-    } else if (presence.is_disconnected || is_replaced_primary(peer)) {
+    } else if (has_exited || is_replaced_primary(peer)) {
       increment_counter<"membership.excluded_disconnected">();
       exclude_target(peer, requester, "has closed its connections");
-    } else if (presence.silence >= settings_.target_timeout) {
+    } else if (health_.is_silent(peer)) {
       increment_counter<"membership.excluded_silent">();
       exclude_target(peer, requester, "is silent to its peer and the monitors");
     } else {
@@ -410,17 +424,17 @@ class ShardRules {
     if (!backup) {
       return;
     }
-    if (evidence_.get_target(primary).presence.silence >= settings_.target_timeout) {
+    if (health_.is_silent(primary)) {
       increment_counter<"membership.failover_silent">();
       exclude_target(primary, *backup, "is silent to the monitors");
     } else if (replaced_duration >= settings_.target_timeout) {
       increment_counter<"membership.failover_replaced">();
       exclude_target(primary, *backup, "has restarted and does not serve");
     } else if (stalled_duration >= get_arbitration_window() &&
-               evidence_.get_target(primary).get_disk_stall() >= settings_.target_timeout) {
+               evidence_.get_target(primary).get_disk_stall() >= health_.get_timeout(primary)) {
       increment_counter<"membership.failover_disk_stall">();
       exclude_target(primary, *backup, "has a stalled disk");
-    } else if (unreachable_duration >= settings_.target_timeout) {
+    } else if (unreachable_duration >= health_.get_timeout(primary)) {
       increment_counter<"membership.failover_unreachable">();
       health_.start_backoff(primary);
       exclude_target(primary, *backup, "is unreachable for most hosts");

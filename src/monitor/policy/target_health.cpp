@@ -39,9 +39,18 @@ bool is_unreachable_for_most_hosts(const PolicyRound& round, ShardId shard) {
       round, shard, [](const HostShardReport& report) { return !report.is_reachable; });
 }
 
+Duration TargetHealth::get_timeout(TargetId target) const {
+  return round_.evidence.get_target(target).get_extended_timeout(round_.settings.target_timeout,
+                                                                 round_.settings);
+}
+
+bool TargetHealth::is_silent(TargetId target) const {
+  return round_.evidence.get_target(target).presence.silence >= get_timeout(target);
+}
+
 bool TargetHealth::is_disk_stalling(TargetId target) const {
   const TargetEvidence& evidence = round_.evidence.get_target(target);
-  return evidence.is_recent && evidence.get_disk_stall() >= round_.settings.target_timeout / 2;
+  return evidence.is_recent && evidence.get_disk_stall() >= get_timeout(target) / 2;
 }
 
 bool TargetHealth::is_unreachable_for_hosts(TargetId target) const {

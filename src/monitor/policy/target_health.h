@@ -12,6 +12,10 @@ class TargetHealth {
  public:
   explicit TargetHealth(PolicyRound& round) : round_(round) {}
 
+  // Returns target_timeout, extended while `target` is overloaded.
+  Duration get_timeout(TargetId target) const;
+  // Toward a majority of the monitors.
+  bool is_silent(TargetId target) const;
   bool is_disk_stalling(TargetId target) const;
   // Whether most hosts cannot reach it, on a shard that it serves.
   bool is_unreachable_for_hosts(TargetId target) const;

@@ -13,6 +13,7 @@ class PairLoop final : public EventLoop {
   uint64_t get_random() override { return loop_.get_random(); }
   void set_poll_time(Duration poll_time) override { loop_.set_poll_time(poll_time); }
   Duration get_longest_turn() const override { return loop_.get_longest_turn(); }
+  Duration get_cpu_time() const override { return loop_.get_cpu_time(); }
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override {
     return loop_.create_timer(std::move(on_expiry));
   }

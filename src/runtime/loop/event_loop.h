@@ -39,6 +39,12 @@ class Timer {
   }
 };
 
+// What the streams between nodes have exchanged with the operating system.
+struct NetworkTraffic {
+  uint64_t received_bytes = 0;
+  uint64_t sent_bytes = 0;
+};
+
 inline constexpr uint32_t channels_per_pair = 256;
 
 using AcceptHandler = Callback<std::unique_ptr<Stream>>;
@@ -67,6 +73,8 @@ class EventLoop {
   // Returns the duration of the longest iteration of the last 15 to 30 s, without its wait for
   // events. An event that arrives during an iteration waits for its end.
   virtual Duration get_longest_turn() const { return {}; }
+  // Returns the processor time that the loop's thread has used. Thread-safe.
+  virtual Duration get_cpu_time() const { return {}; }
 
   virtual std::unique_ptr<Timer> create_timer(Callback<> on_expiry) = 0;
 
@@ -109,6 +117,8 @@ class Runtime {
 
   // Returns how many CPUs the threads of the process may use.
   virtual size_t get_cpu_count() const { return SIZE_MAX; }
+  // Returns the totals since the start of the process.
+  virtual NetworkTraffic get_network_traffic() = 0;
 
   // Durably creates a zero-filled, preallocated file and its parent directories. Fails with
   // ErrorCode::already_exists if `path` exists.

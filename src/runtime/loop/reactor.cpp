@@ -23,10 +23,14 @@ constexpr int max_queued_receive_count = ReceiveBuffers::buffer_count / 2;
 
 }  // namespace
 
-TimePoint read_boot_clock() {
+Duration read_clock(clockid_t clock) {
   timespec time{};
-  ::clock_gettime(CLOCK_BOOTTIME, &time);
-  return TimePoint(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  ::clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+TimePoint read_boot_clock() {
+  return TimePoint(read_clock(CLOCK_BOOTTIME));
 }
 
 void ReactorTimer::start(Duration delay) {

@@ -23,6 +23,7 @@
 
 namespace fencevol {
 
+Duration read_clock(clockid_t clock);
 TimePoint read_boot_clock();
 
 // Tells a function whether a callback has destroyed the object that holds this member.
@@ -103,12 +104,19 @@ class ReactorTimer final : public Timer, public UnlinkingListHook, public Unlink
 
 class Reactor {
  public:
+  // As NetworkTraffic. Any thread may read them.
+  struct TrafficCounters {
+    std::atomic<uint64_t> received_bytes = 0;
+    std::atomic<uint64_t> sent_bytes = 0;
+  };
+
   // Binds the reactor to the calling thread. Once `has_failed` is true, no callback runs.
   static Result<std::unique_ptr<Reactor>> create(const std::atomic<bool>& has_failed);
 
   Ring& get_ring() { return *ring_; }
   BufferPool& get_buffer_pool() { return buffer_pool_; }
   LocalInputBudget& get_local_input_budget() { return local_input_budget_; }
+  TrafficCounters& get_traffic() { return traffic_; }
   bool has_failed() const { return has_failed_.load(std::memory_order_relaxed); }
 
   void set_poll_time(Duration poll_time) { poll_time_ = poll_time; }
@@ -149,6 +157,7 @@ class Reactor {
   std::unique_ptr<Ring> ring_;
   BufferPool buffer_pool_;
   LocalInputBudget local_input_budget_;
+  TrafficCounters traffic_;
   uint64_t iteration_ = 0;
   int inline_send_count_ = 0;
   bool is_early_submission_requested_ = false;

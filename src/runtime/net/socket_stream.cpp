@@ -173,6 +173,9 @@ void SocketStream::handle_receive(int result, ByteView data) {
   }
   has_received_since_start_ = true;
   has_input_activity_ = true;
+  if (tls_) {
+    reactor_.get_traffic().received_bytes += data.size();
+  }
   if (!receive_.is_pending()) {
     if (data.size() == ReceiveBuffers::buffer_size && reactor_.has_queued_receives() &&
         uses_receive_queue()) {
@@ -395,6 +398,9 @@ void SocketStream::finish_send(int result) {
     return;
   }
   outgoing_.consume(std::max(result, 0));
+  if (tls_) {
+    reactor_.get_traffic().sent_bytes += std::max(result, 0);
+  }
   if (!outgoing_.is_empty()) {
     writability_poll_.start_poll(socket_.get(), POLLOUT);
   } else if (state_ == State::connecting) {

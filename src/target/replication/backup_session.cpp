@@ -78,11 +78,15 @@ void BackupSession::on_request(const PeerRequest& request) {
   } else {
     apply_request(request);
   }
-  // The next Keepalive can be behind seconds of data, and so can the next durable record.
-  const bool has_data =
-      std::holds_alternative<AppendRecord>(request) || std::holds_alternative<CopyBlocks>(request);
-  if (has_data && !error_ &&
-      core_.get_time() - acknowledgement_time_ > core_.timeouts.get_tick_interval()) {
+  if (std::holds_alternative<AppendRecord>(request) ||
+      std::holds_alternative<CopyBlocks>(request)) {
+    acknowledge_backlog();
+  }
+}
+
+// The next Keepalive can be behind seconds of data, and so can the next durable record.
+void BackupSession::acknowledge_backlog() {
+  if (!error_ && core_.get_time() - acknowledgement_time_ > core_.timeouts.get_tick_interval()) {
     increment_counter<"replication.acknowledged_during_backlog">();
     send_acknowledgement();
   }

@@ -31,6 +31,8 @@ class BackupSession {
   bool has_connection_failed() const { return can_connect_ == false; }
 
   void on_request(const PeerRequest& request);
+  // Data is arriving. Sends an acknowledgement, unless the last one is recent.
+  void acknowledge_backlog();
   void on_durable();
 
  private:

@@ -49,6 +49,7 @@ void PeerServer::accept_stream(std::unique_ptr<Stream> stream) {
         connections_.erase(id);
         on_close_(id);
       });
+  connections_[id]->set_partial_frame_handler([this, id] { on_partial_request_(id); });
 }
 
 }  // namespace fencevol

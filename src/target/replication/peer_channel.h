@@ -34,9 +34,12 @@ class PeerServer {
   // A caller that loses power never closes its connection, so the oldest ones are evicted.
   static constexpr size_t max_connection_count = 64;
 
+  // `on_partial_request` is called whenever input ends within a request. It closes no connection.
   PeerServer(Callback<PeerConnectionId, PeerRequest&> on_request,
-             Callback<PeerConnectionId> on_close)
-      : on_request_(std::move(on_request)), on_close_(std::move(on_close)) {}
+             Callback<PeerConnectionId> on_partial_request, Callback<PeerConnectionId> on_close)
+      : on_request_(std::move(on_request)),
+        on_partial_request_(std::move(on_partial_request)),
+        on_close_(std::move(on_close)) {}
 
   Status listen(EventLoop& loop, const Endpoint& endpoint);
   void send_reply(PeerConnectionId id, const Result<PeerReply>& reply);
@@ -51,6 +54,7 @@ class PeerServer {
   void accept_stream(std::unique_ptr<Stream> stream);
 
   Callback<PeerConnectionId, PeerRequest&> on_request_;
+  Callback<PeerConnectionId> on_partial_request_;
   Callback<PeerConnectionId> on_close_;
   std::unique_ptr<Listener> listener_;
   std::map<PeerConnectionId, std::unique_ptr<PeerConnection>> connections_;

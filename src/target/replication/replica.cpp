@@ -32,13 +32,14 @@ Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
             .member = member,
             .conditions = conditions,
             .proof = DiskProof(store, std::move(marker)),
-            .timeouts = PeerTimeouts(context, member.get_lease()),
+            .timeouts = PeerTimeouts(context, member),
             .update_timer = context.loop.create_timer([this] { update_state(); })},
       create_service_(std::move(create_service)),
       repairer_(core_),
       scrubber_(core_, repairer_),
       fail_back_(fail_back_gate),
       server_([this](PeerConnectionId id, PeerRequest& request) { on_request(id, request); },
+              [this](PeerConnectionId id) { on_partial_request(id); },
               [this](PeerConnectionId id) {
                 if (session_ && session_->get_connection_id() == id) {
                   end_session();
@@ -154,6 +155,17 @@ void Replica::end_session() {
     had_session_ = had_session_ || session_->is_streaming();
     session_.reset();
     core_.schedule_update();
+  }
+}
+
+// On a saturated link, the other connections can leave a record less than it needs to arrive within
+// the timeout. A link that is as slow without that load has failed.
+void Replica::on_partial_request(PeerConnectionId id) {
+  if (session_ && session_->get_connection_id() == id &&
+      core_.member.get_pair_overload().is_saturated &&
+      core_.get_time() - last_primary_contact_ >= 2 * core_.timeouts.get_tick_interval()) {
+    last_primary_contact_ = core_.get_time();
+    session_->acknowledge_backlog();
   }
 }
 

@@ -63,6 +63,7 @@ class Replica {
   bool is_serving() const {
     return primary_ && core_.statistics.report.role == ReplicaRole::primary;
   }
+  void on_partial_request(PeerConnectionId id);
   void on_request(PeerConnectionId id, PeerRequest& request);
   Status on_hello(PeerConnectionId id, Sender& sender);
   Status on_probe(PeerConnectionId id, Sender& sender);

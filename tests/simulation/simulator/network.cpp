@@ -49,6 +49,10 @@ Link& SimulatedNetwork::get_link(const SimulatedMachine& source,
   return links_[{source.get_index(), destination.get_index()}];
 }
 
+Adapter& SimulatedNetwork::get_adapter(const SimulatedMachine& machine) {
+  return adapters_[machine.get_index()];
+}
+
 void SimulatedNetwork::cut_link(const SimulatedMachine& source,
                                 const SimulatedMachine& destination) {
   get_link(source, destination).is_cut = &source != &destination;

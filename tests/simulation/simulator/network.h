@@ -28,6 +28,27 @@ struct Link {
   uint64_t sent_bytes = 0;
 };
 
+// One direction of a machine's adapter. All of its connections share one queue, which has no limit
+// but their buffers.
+struct AdapterQueue {
+  // Returns when a segment that enters the queue at `time` has left it.
+  Duration transmit_segment(size_t size, Duration time) {
+    if (bytes_per_second == 0) {
+      return time;
+    }
+    return busy_until =
+               std::max(busy_until, time) + Duration(size * 1'000'000'000 / bytes_per_second);
+  }
+
+  uint64_t bytes_per_second = 0;  // Zero means unlimited.
+  Duration busy_until{};
+};
+
+struct Adapter {
+  AdapterQueue output;
+  AdapterQueue input;
+};
+
 struct NetworkOptions {
   // The chance that a batch of output arrives in several parts, split at arbitrary bytes.
   double split_probability = 0.2;
@@ -58,6 +79,7 @@ class SimulatedNetwork {
   NetworkOptions& get_options() { return options_; }
   // Change `conditions` directly; change `is_cut` through the functions below.
   Link& get_link(const SimulatedMachine& source, const SimulatedMachine& destination);
+  Adapter& get_adapter(const SimulatedMachine& machine);
 
   // Holds, as TCP does, all that `source` sends to `destination` until the link is healed.
   void cut_link(const SimulatedMachine& source, const SimulatedMachine& destination);
@@ -117,6 +139,7 @@ class SimulatedNetwork {
   std::vector<Callback<const OutputBatch&>> output_observers_;
   std::vector<SimulatedMachine*> machines_;
   std::map<std::pair<size_t, size_t>, Link> links_;
+  std::map<size_t, Adapter> adapters_;
   std::map<std::string, SimulatedMachine*> bound_addresses_;
   std::map<ListenerKey, SimulatedListener*> listeners_;
   std::vector<std::unique_ptr<SocketPair>> connections_;

@@ -20,6 +20,7 @@ class SimulatedProcess final : public Runtime {
 
   SimulatedLoop& get_main_loop() override { return *loops_.front(); }
   SimulatedLoop& create_loop(const std::string& thread_name) override;
+  NetworkTraffic get_network_traffic() override { return traffic_; }
   Status create_file(const std::string& path, uint64_t size) override;
   Status remove_file(const std::string& path) override;
   Status rename_file(const std::string& path, const std::string& new_path) override;
@@ -75,6 +76,8 @@ class SimulatedProcess final : public Runtime {
   SimulatedMachine& get_machine() const { return machine_; }
   Simulator& get_simulator() const { return simulator_; }
 
+  // For Socket.
+  NetworkTraffic& get_traffic_counters() { return traffic_; }
   // For SimulatedLoop, when the process has ended during one of its callbacks.
   void destroy_objects();
 
@@ -89,6 +92,7 @@ class SimulatedProcess final : public Runtime {
   std::vector<std::unique_ptr<SimulatedLoop>> loops_;
   NodeConfig default_node_;
   EventLog events_;
+  NetworkTraffic traffic_;
   std::set<std::string> mapped_paths_;
   std::vector<std::shared_ptr<void>> objects_;
 };

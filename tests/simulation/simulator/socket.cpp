@@ -61,6 +61,8 @@ Socket::Socket(SimulatedNetwork& network, SimulatedMachine& machine, SimulatedMa
     : network_(network),
       machine_(machine),
       link_(network.get_link(machine, peer_machine)),
+      output_queue_(network.get_adapter(machine).output),
+      peer_input_queue_(network.get_adapter(peer_machine).input),
       is_local_(is_local),
       window_size_(get_random().draw_between(network.options_.min_buffer_size,
                                              network.options_.max_buffer_size)),
@@ -160,6 +162,7 @@ void Socket::flush_output() {
   }
   report_new_output();
   window_size_ -= size;
+  loop_->get_process().get_traffic_counters().sent_bytes += is_local_ ? 0 : size;
   while (size > 0) {
     const size_t length = get_random().draw_chance(network_.options_.split_probability)
                               ? get_random().draw_between(1, size)
@@ -217,6 +220,8 @@ void Socket::send_segment(SegmentKind kind, Bytes data) {
                          Duration(data.size() * 1'000'000'000 / conditions.bytes_per_second);
       time = data.size() > 1500 ? link_.busy_until : time;
     }
+    time = output_queue_.transmit_segment(data.size(), time);
+    time = peer_input_queue_.transmit_segment(data.size(), time);
     time += get_random().draw_duration(conditions.min_latency,
                                        std::max(conditions.min_latency, conditions.max_latency));
   }
@@ -333,6 +338,7 @@ void Socket::run_handler() {
 }
 
 void Socket::present_input() {
+  loop_->get_process().get_traffic_counters().received_bytes += is_local_ ? 0 : unread_size_;
   peer_->window_size_ += std::exchange(unread_size_, 0);
   if (peer_->state_ == State::established && !peer_->output_.empty()) {
     peer_->loop_->enqueue_event(peer_->output_event_, SimulatedLoop::Phase::output);

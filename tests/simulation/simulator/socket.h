@@ -59,6 +59,8 @@ class Socket {
   SimulatedNetwork& network_;
   SimulatedMachine& machine_;
   Link& link_;
+  AdapterQueue& output_queue_;
+  AdapterQueue& peer_input_queue_;
   const bool is_local_;
   Socket* peer_ = nullptr;
   SimulatedLoop* loop_ = nullptr;

@@ -20,7 +20,7 @@ class SecondMonitor final : private PeerLinks::Observer {
  private:
   void run_tick() {
     timer_->start(50ms);
-    links_.run_tick();
+    links_.run_tick(peer_timeout);
     links_.send(MonitorId{1}, Heartbeat{});
     links_.send(MonitorId{2}, Heartbeat{});
   }

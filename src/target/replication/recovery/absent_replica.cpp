@@ -12,7 +12,7 @@ AbsentReplica::AbsentReplica(const NodeContext& context, ShardId shard, TargetMe
       fault_(fault),
       on_replaceable_(std::move(on_replaceable)),
       server_([this](PeerConnectionId id, PeerRequest& request) { on_request(id, request); },
-              [](PeerConnectionId) {}) {
+              [](PeerConnectionId) {}, [](PeerConnectionId) {}) {
   if (fault == Fault::blank) {
     member_.set_shard_report({.shard = shard, .role = ReplicaRole::waiting, .has_store = false});
   }

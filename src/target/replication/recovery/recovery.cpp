@@ -26,7 +26,7 @@ Task<> Recovery::probe_repeatedly(size_t peer_index) {
   while (true) {
     Result<ReplicaStatus> status = co_await call_peer<ReplicaStatus>(
         core_.context.loop, get_peer_endpoint(*core_.view, core_.shard, peer.target),
-        PeerProbe{core_.make_sender()}, core_.timeouts.get_timeout());
+        PeerProbe{core_.make_sender()}, core_.timeouts.get_peer_timeout());
     peer.is_refusing = !status && (status.error().code == ErrorCode::connection_refused ||
                                    status.error().code == ErrorCode::connection_closed);
     peer.status.reset();

@@ -165,7 +165,7 @@ Task<Result<FetchedBlocks>> BlockRepairer::fetch_blocks(Endpoint endpoint, Block
   const ShardState& state = core_.store.get_committed_state();
   return call_peer<FetchedBlocks>(core_.context.loop, std::move(endpoint),
                                   FetchBlocks{blocks, state.position, state.epoch_starts},
-                                  core_.timeouts.get_timeout());
+                                  core_.timeouts.get_peer_timeout());
 }
 
 // I3: until a spare is in sync, its predecessors have the only other copies. The view has no

@@ -13,6 +13,7 @@ RefusedStoreServer::RefusedStoreServer(const NodeContext& context, size_t shard_
         [this, shard](PeerConnectionId id, PeerRequest& request) {
           on_request(shard, id, request);
         },
+        [](PeerConnectionId) {},
         [this, shard](PeerConnectionId id) {
           std::erase_if(waiting_fetches_, [&](const Fetch& fetch) {
             return fetch.shard == shard && fetch.connection_id == id;

@@ -1,0 +1,50 @@
+#include "cluster/saturation_detector.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fencevol {
+namespace {
+
+// Socket buffers accept a burst faster than the link sends it, so the peak has a longer window.
+constexpr int windows_per_peak = 4;
+// Retransmissions take a part of a saturated link.
+constexpr double saturated_fraction = 2.0 / 3;
+
+}  // namespace
+
+void SaturationDetector::record_sample(NetworkTraffic totals, TimePoint now) {
+  if (!samples_.empty()) {
+    const std::chrono::duration<double> age = now - samples_.back().time;
+    const double decay = std::exp2(-age / peak_half_life_);
+    peak_receive_rate_ *= decay;
+    peak_send_rate_ *= decay;
+  }
+  samples_.push_back({totals, now});
+  while (samples_.size() > 2 && now - samples_[1].time >= windows_per_peak * window_) {
+    samples_.pop_front();
+  }
+  const bool is_input_saturated =
+      update_direction(&NetworkTraffic::received_bytes, peak_receive_rate_);
+  is_saturated_ =
+      update_direction(&NetworkTraffic::sent_bytes, peak_send_rate_) || is_input_saturated;
+}
+
+bool SaturationDetector::update_direction(uint64_t NetworkTraffic::*direction,
+                                          double& peak_rate) const {
+  peak_rate = std::max(peak_rate, compute_rate(direction, windows_per_peak * window_));
+  return compute_rate(direction, window_) >= std::max(saturated_fraction * peak_rate, min_rate_);
+}
+
+double SaturationDetector::compute_rate(uint64_t NetworkTraffic::*direction,
+                                        Duration duration) const {
+  const Sample& last = samples_.back();
+  auto first = samples_.end() - 1;
+  while (first != samples_.begin() && last.time - first->time < duration) {
+    --first;
+  }
+  return static_cast<double>(last.totals.*direction - first->totals.*direction) /
+         std::chrono::duration<double>(std::max(last.time - first->time, duration)).count();
+}
+
+}  // namespace fencevol
