@@ -18,7 +18,7 @@ The damage is thus repaired as with any excluded target: by starting it.
 | Search the store's blocks for the checksum, without an index | Rejected by reasoning. A store of 1 TB has 2^28 blocks and the checksum 32 bits, so one search in 16 would find a wrong block |
 | **A recovery in memory, at the first request** | Chosen. It needs no new message or format, and costs a refused target nothing until a block is missing |
 
-**Cost.** While a spare is out of sync, a read of a block without any intact copy fails one `target_timeout` later for each predecessor whose machine is off.
+**Cost.** While a spare is out of sync, a read of a block without any intact copy can fail one `target_timeout` later for each predecessor whose machine is off; see [K1440](K1440-silent-replaced-target.md).
 
 **Limits.** The view has no address of a replaced node, so the peer takes it from its own file, which may lack a former spare. A block that still has the CRC32C of release 0.1.0 is not repaired this way.
 

@@ -487,6 +487,8 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1268](K1268-damage-after-a-spares-assignment.md): A replaced target had the only intact copy of a block, and could not supply it
 - [K1265](K1265-start-during-a-copy-to-a-device.md): A target that was started during a copy to its device opened the incomplete store
 - [K1360](K1360-own-writes-count-as-a-copy.md): A damaged store on a block device was never replaced
+- [K1440](K1440-silent-replaced-target.md): Each failed repair waited for a replaced target whose machine was off
+- [K1441](K1441-check-omits-lost-data.md): `check` listed no lost data if a target's list timed out
 - [K1224](K1224-stamps-during-a-conversion.md): A joiner gave up intact blocks during the conversion of its checksums
 - [K1267](K1267-slow-moves.md): `pair remove` moved 3 small disks a second
 - [K1361](K1361-crash-after-each-opening.md): A target that crashed after each opening was never replaced

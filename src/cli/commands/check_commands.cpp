@@ -143,11 +143,17 @@ Task<> abandon_resync_blocks(AdminContext context, Duration timeout, RepairRepor
   }
 }
 
-// The comparison of the replicas reports a target that does not answer.
-Task<Result<std::vector<LostData>>> find_unreadable_data(AdminContext context, Duration timeout) {
+// The comparison of the replicas reports a target that is down, but not one whose list is too slow.
+Task<Result<std::vector<LostData>>> find_unreadable_data(AdminContext context, const View& view,
+                                                         Duration timeout) {
   const auto responses = co_await call_each_target(context, ListUnreadableDataRequest{}, timeout);
   LocateDataBlocksRequest request;
-  for (const auto& response : responses) {
+  for (uint32_t target = 0; target < responses.size(); ++target) {
+    const auto& response = responses[target];
+    if (!response && response.error().code == ErrorCode::timeout &&
+        view.is_in_any_sync_set(TargetId{target})) {
+      co_return forward_error(response);
+    }
     for (uint32_t shard = 0; response && shard < response->shards.size(); ++shard) {
       for (const BlockSet& blocks : response->shards[shard]) {
         if (blocks.extent < first_stamp_extent) {
@@ -163,9 +169,10 @@ Task<Result<std::vector<LostData>>> find_unreadable_data(AdminContext context, D
 }
 
 // No repair zeroes a data block, because a host's cache or a target may still have a copy.
-Task<> list_unreadable_data(AdminContext context, CheckOptions options, Duration timeout,
-                            Json& lost_ranges, std::vector<std::string>& problems) {
-  const Result<std::vector<LostData>> data = co_await find_unreadable_data(context, timeout);
+Task<> list_unreadable_data(AdminContext context, const View& view, CheckOptions options,
+                            Duration timeout, Json& lost_ranges,
+                            std::vector<std::string>& problems) {
+  const Result<std::vector<LostData>> data = co_await find_unreadable_data(context, view, timeout);
   if (!data) {
     problems.push_back("the unreadable data blocks were not located: " + data.error().message);
     co_return;
@@ -287,7 +294,8 @@ Task<Result<Json>> check_pair(AdminContext context, CheckOptions options, Durati
   } else {
     problems.push_back("the metadata was not checked: " + report.error().message);
   }
-  co_await list_unreadable_data(context, options, timeout, output["lost_ranges"], problems);
+  co_await list_unreadable_data(context, status->view, options, timeout, output["lost_ranges"],
+                                problems);
   output["journals"] = co_await check_journals(context, status->view,
                                                std::min(timeout, journal_check_timeout), problems);
   const Comparisons comparisons =

@@ -14,6 +14,8 @@ constexpr size_t max_active_repair_count = 8;
 constexpr int max_attempt_count = 4;
 // Callers repeat the read of an unavailable block.
 constexpr Duration unavailable_event_interval = 10s;
+// In target_timeouts. A replaced target's machine is usually off, so each fetch would time out.
+constexpr int replaced_target_backoff_factor = 5;
 
 bool is_well_formed(const FetchedBlocks& copies, const BlockMask& requested) {
   return requested.contains(copies.mapped) &&
@@ -177,7 +179,7 @@ Task<> BlockRepairer::fetch_from_replaced_targets(const VersionProof& proof, Rec
   for (const TargetId peer : entry.replicas) {
     for (const std::string& name : view->get_target(peer).replaced_names) {
       const Result<NodeReference> node = find_node(core_.context.cluster, name);
-      if (entry.is_in_sync(peer) || !node ||
+      if (entry.is_in_sync(peer) || !node || core_.get_time() < next_fetch_times_[name] ||
           ((recovered.unconfirmed | recovered.unreadable) & missing).is_empty()) {
         continue;
       }
@@ -186,6 +188,9 @@ Task<> BlockRepairer::fetch_from_replaced_targets(const VersionProof& proof, Rec
       if (copies && is_well_formed(*copies, missing) && proof.is_valid()) {
         copies->changed = BlockMask::make_full();
         take_copies(name, *copies, {}, recovered);
+      } else if (!copies && copies.error().code == ErrorCode::timeout) {
+        next_fetch_times_[name] =
+            core_.get_time() + replaced_target_backoff_factor * core_.timeouts.get_timeout();
       }
     }
   }

@@ -84,6 +84,7 @@ class BlockRepairer {
   std::vector<std::pair<std::weak_ptr<void>, Callback<const BlockSet&>>> damage_observers_;
   size_t active_repair_count_ = 0;
   TimePoint next_unavailable_event_time_;
+  std::map<std::string, TimePoint> next_fetch_times_;  // By the name of a replaced target.
   Condition repair_finished_;
   TaskScope tasks_;
 };
