@@ -34,3 +34,12 @@ Another model read the first reviewer's own changes, three of its verdicts, and 
 | The fence timeouts of 80 s | As strict. The assertions are the same, and `status` must still show the waiting fence |
 | The two `RepeatedResets` cases | As strict. Both bounds of the fence's time are the same |
 | Lines changed after 0d04746a | As strict: a wrapped line, a shorter test name, and five waits for the same log lines. The mutations have new seeds, and two of P7 now have far later ones: 1172 and 475 instead of 27 and 26 |
+
+## Third review
+
+Model-labelled verdicts on the corrections of K1340 and K1341, by a model that wrote neither.
+
+| Change | Verdict |
+|---|---|
+| `find_block_offset`, daf9c46d | As strict. The four tests keep their faults and assertions, and a missing block still fails them. The remaining unaligned searches are for random blocks, or in a fixed store |
+| The last wait of `test_write_to_another_pair_fails_after_a_fence_in_the_locks_pair`, 05f9ce32 | Justified: no client of a shared disk survives a fence in its pair. The refusal of the write under the lost lock is asserted as before, and release 0.3.0 failed the test in 3 of 4 runs. The wait now also covers the plain client. That fence ended it in 8 of 60 runs on a busy machine, and those runs prove less |
