@@ -36,19 +36,19 @@ class SaturatedAdapter : public Scenario {
   // The first `writer_count` hosts keep one saved write in flight to each of their extents, and the
   // last host keeps reading a block that host 0 writes.
   void run_load(size_t writer_count, Duration duration, Duration interval = 10ms) {
-    requests.resize(writer_count * extents_per_host + 1);
+    requests_.resize(writer_count * extents_per_host + 1);
     for (const Duration end = simulator.get_time() + duration; simulator.get_time() < end;
          simulator.run_for(interval)) {
-      for (size_t index = 0; index < requests.size(); ++index) {
-        if (requests[index] == nullptr || *requests[index] == Outcome::success) {
-          requests[index] = index == 0 ? send_read() : send_write(index - 1);
+      for (size_t index = 0; index < requests_.size(); ++index) {
+        if (requests_[index] == nullptr || *requests_[index] == Outcome::success) {
+          requests_[index] = index == 0 ? send_read() : send_write(index - 1);
         }
       }
     }
   }
 
   void finish_load() {
-    for (const PendingRequest& request : std::exchange(requests, {})) {
+    for (const PendingRequest& request : std::exchange(requests_, {})) {
       EXPECT_EQ(wait_for_answer(request), Outcome::success);
     }
   }
@@ -77,7 +77,7 @@ class SaturatedAdapter : public Scenario {
                         CellRange::make_blocks(block, blocks_per_write), /*is_fua=*/true);
   }
 
-  std::vector<PendingRequest> requests;
+  std::vector<PendingRequest> requests_;
 };
 
 // After a higher load, the adapter of a starved machine stops for 180 ms in every 250.
