@@ -37,9 +37,10 @@ Another model read the first reviewer's own changes, three of its verdicts, and 
 
 ## Third review
 
-Model-labelled verdicts on the corrections of K1340 and K1341, by a model that wrote neither.
+Model-labelled verdicts on three corrections of fault tests, by a model that wrote none of them.
 
 | Change | Verdict |
 |---|---|
 | `find_block_offset`, daf9c46d | As strict. The four tests keep their faults and assertions, and a missing block still fails them. The remaining unaligned searches are for random blocks, or in a fixed store |
 | The last wait of `test_write_to_another_pair_fails_after_a_fence_in_the_locks_pair`, 05f9ce32 | Justified: no client of a shared disk survives a fence in its pair. The refusal of the write under the lost lock is asserted as before, and release 0.3.0 failed the test in 3 of 4 runs. The wait now also covers the plain client. That fence ended it in 8 of 60 runs on a busy machine, and those runs prove less |
+| The setup of `test_disk_stays_for_a_plain_client_that_the_destination_would_refuse`, 749e8a2c | Justified: the open now waits for the pair whose registry is outdated, so that pair can no longer answer after it. A deleted registry makes the client stale instead, and both assertions are unchanged |
