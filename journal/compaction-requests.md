@@ -41,9 +41,9 @@ main job's rate, and rotates its variants every 0.3 s. Each cell is the median o
 
 I had expected a gain from submitting behind a log write. There is none, because eight logs leave the drive no idle time.
 
-## What was changed
+## The first choice
 
-Compaction fills the longest runs of a segment that together hold a quarter of it, or all if its garbage is less. The short ones grow until the next visit. The young generation has two
+Compaction filled the longest runs of a segment that together hold a quarter of it, or all if its garbage is less. The short ones grow until the next visit. The young generation had two
 thirds of the free space, and still at most the cache's size. `fencevol-store-bench` with one group of 2 GiB in memory, one run each; blocks and requests for each block of data:
 
 | | 48% full | 72% full |
@@ -63,8 +63,27 @@ Blocks copied for each block of data by `bench/run-fleet`, in memory, one run ea
 | Stores of 2 GiB: `fleet`; `fleet-sequential` | 0.37; 0.15 | 0.31; 0.09 |
 | Stores of 1 GiB: the same, and `fleet-full-store` | 0.34; 0.44; 0.42 | 0.36; 0.51; 0.41 |
 
-A store of 1 GiB thus loses, presumably because its open and queued segments take a third of what counts as free. The main job's log grows from 3.3 to 4 GiB on each target, which is a larger
+A store of 1 GiB thus loses, presumably because its open and queued segments take a third of what counts as free. The main job's log grew from 3.3 to 4 GiB on each target, which is a larger
 footprint for a drive that throttles by it. Checkpoints write 0.025 for each byte, or 0.14 KB for each operation, and were left alone.
+
+## The fleet disagrees
+
+On the drive, the fleet job then sent as many requests as before. Its old segments have less garbage than the benchmark's, and the larger young generation left them under a quarter, so nothing was selected.
+Requests were therefore counted in the job itself: `bench/run-fleet --scale 2 --duration 70` in memory on a busy machine, with one run for each row and two for the first. Both columns are for each block of data, without each group's first two samples.
+
+| Young generation | Selected part of a segment | Blocks copied | Requests |
+|---|---|--:|--:|
+| Half of the free space | All, as before | 0.28, 0.29 | 0.113, 0.112 |
+| Two thirds | All | 0.27 | 0.131 |
+| Two thirds | A quarter: the first choice | 0.27 | 0.123 |
+| Two thirds | A tenth | 0.26 | 0.097 |
+| Half | A tenth | 0.30 | 0.087 |
+| **Half** | **A sixteenth** | 0.29 | **0.083** |
+| Half | 1/32 | 0.29 | 0.087 |
+| 0.4 | An eighth | 0.32 | 0.082 |
+
+The chosen row saves a quarter of the requests, at 22.1 us of the targets' time for each operation instead of 22.0. The young generation has its former size again: the larger one saves 0.15 KB for each
+operation, but costs requests, footprint, and copies in small stores.
 
 ## Gradual rounds
 
@@ -84,4 +103,3 @@ On a new store the log and the prewriter both write to space that the drive has 
 | One sync, and a whole segment at once | 1.40 | 10.1 |
 
 At 105,000 every variant had a backlog, with a p50 of 3 to 20 ms. The cost is therefore that of the bytes, and the prewriter is unchanged. Only fewer of them would help: a log that is reused early and grows slowly, which was not built.
-The larger young generation makes this phase a fifth longer.

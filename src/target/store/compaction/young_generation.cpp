@@ -32,7 +32,7 @@ void YoungGeneration::add_segment(SegmentIndex segment, uint32_t block_count) {
 uint32_t YoungGeneration::get_size_limit() const {
   const uint64_t unused_count =
       usable_block_count_ - std::min(usable_block_count_, segments_.get_total_reference_count());
-  return std::min(unused_count * 2 / 3, cache_block_count_) / segment_block_count_;
+  return std::min(unused_count / 2, cache_block_count_) / segment_block_count_;
 }
 
 uint32_t YoungGeneration::count_expired_segments() const {
