@@ -528,3 +528,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K730](K730-overload-excludes-running-targets.md): An overload gets running targets excluded and hosts fenced (partly open)
 - [K833](K833-concurrent-creations-time-out.md): Concurrent `disk create` commands time out (open)
 - [K1400](K1400-reconnect-counts-as-an-exit.md): A target that replaced its connections to the monitors counted as exited
+- [K1342](K1342-two-unexplained-test-failures.md): Two tests have failed once each (open)
