@@ -270,6 +270,47 @@ def test_copy_of_a_shared_disk_is_of_one_instant_or_fails(shared_cluster, writer
         run_command("nbdcopy", uri, "null:")
 
 
+@contextlib.contextmanager
+def suspend_copy(source_options, directory):
+    """Yields a copy of 8 MiB whose destination delays its first write, and waits for its exit."""
+    blocker, socket_path = directory / "blocker", directory / "socket"
+    server_command = ["nbdkit", "--exit-with-parent", "-U", socket_path, "-P", directory / "pid"]
+    server_command += ["eval", "get_size=echo 8M", "pread=exit 1"]
+    server_command.append(
+        f"pwrite=cat >/dev/null; [ $4 != 0 ] || touch '{blocker}';"
+        f" while [ -e '{blocker}' ]; do sleep 0.02; done"
+    )
+    command = ["qemu-img", "convert", "-n", "-m", "1", "--image-opts", source_options]
+    command += ["-O", "raw", f"nbd+unix:///?socket={socket_path}"]
+    with subprocess.Popen(server_command) as server:
+        try:
+            wait_until((directory / "pid").exists, "nbdkit listens")
+            with subprocess.Popen(command) as copy:
+                try:
+                    wait_until(blocker.exists, "the copy writes")
+                    yield copy
+                finally:
+                    blocker.unlink(missing_ok=True)
+        finally:
+            server.kill()
+
+
+def test_copy_through_a_token_is_not_torn_by_a_restart(unstarted_cluster, tmp_path):
+    """K1450."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["lease_timeout=10s", "fence_timeout=60s"])
+    host, writer_host = cluster.hosts
+    disk = cluster.create_disk(size=8 * MIB, is_shared=True)
+    run_qemu_io(writer_host, disk, "write -P 1 0 8M")
+    export = attach_export(host, disk)
+    options = f"driver=nbd,server.type=unix,server.path={host.socket_path},export={export}"
+    with suspend_copy(f"{options},reconnect-delay=5", tmp_path) as copy:
+        host.restart_process()
+        run_qemu_io(writer_host, disk, "write -P 2 0 4k", "write -P 2 7M 4k")
+    assert copy.returncode != 0
+    run_command("nbdcopy", host.get_uri(export), "null:")
+
+
 def test_copy_of_a_busy_disk_needs_force_share(shared_cluster, host, disk, tmp_path):
     """The writer keeps the disk's first counter equal to its last, or one ahead."""
     last_offset, image = 8 * MIB, tmp_path / "image"

@@ -312,8 +312,11 @@ bool ClientRegistry::accepts_moved_client(const ProcessIdentity& client,
 }
 
 bool ClientRegistry::may_lack_record(const ProcessIdentity& client) const {
-  return !(evidence_status_ && *evidence_status_) &&
-         client.start_time <= context_.runtime.get_process_identity().start_time;
+  return !(evidence_status_ && *evidence_status_) && is_older_than_host(client);
+}
+
+bool ClientRegistry::is_older_than_host(const ProcessIdentity& client) const {
+  return client.start_time <= context_.runtime.get_process_identity().start_time;
 }
 
 // P7: an open record counts too, because a host that has crashed leaves it so.

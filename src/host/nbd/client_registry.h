@@ -63,6 +63,8 @@ class ClientRegistry {
                                  Callback<Callback<Status>> probe_disk) const;
   // Whether `client` may have used an earlier host process, whose file no evidence has verified.
   bool may_lack_record(const ProcessIdentity& client) const;
+  // Also true if both processes have started within one clock tick.
+  bool is_older_than_host(const ProcessIdentity& client) const;
   // Whether this process has found no valid file, or not the one that was written last.
   bool is_file_lost() const { return !is_file_current_; }
   // Whether check_client() would accept `client` after a disk `name` has moved here with it.

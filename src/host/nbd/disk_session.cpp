@@ -84,6 +84,14 @@ Task<Status> DiskSession::open_attachment(AttachmentTable& attachments, Attachme
   recorder_.attach_disk(handle_->get_info());
   if (const ClientTraits traits = classify_client(arguments_);
       traits.is_copy && handle_->is_shared()) {
+    // The registry has no read barrier of an attachment, and a new one would hide earlier writes.
+    if (registry_.is_older_than_host(*client_)) {
+      co_await close_disk(CloseReason::disconnect);
+      co_return make_error(ErrorCode::stale,
+                           "process {} may have begun its copy of the shared disk before this "
+                           "host's restart, so the copy cannot be checked; start it again",
+                           client_->pid);
+    }
     // It fails only for a stale attachment, whose requests fail too.
     std::ignore = co_await await_callback<Status>(
         [&](auto done) { handle_->admit_client(traits, std::move(done)); });
