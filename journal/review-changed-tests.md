@@ -44,3 +44,15 @@ Model-labelled verdicts on three corrections of fault tests, by a model that wro
 | `find_block_offset`, daf9c46d | As strict. The four tests keep their faults and assertions, and a missing block still fails them. The remaining unaligned searches are for random blocks, or in a fixed store |
 | The last wait of `test_write_to_another_pair_fails_after_a_fence_in_the_locks_pair`, 05f9ce32 | Justified: no client of a shared disk survives a fence in its pair. The refusal of the write under the lost lock is asserted as before, and release 0.3.0 failed the test in 3 of 4 runs. The wait now also covers the plain client. That fence ended it in 8 of 60 runs on a busy machine, and those runs prove less |
 | The setup of `test_disk_stays_for_a_plain_client_that_the_destination_would_refuse`, 749e8a2c | Justified: the open now waits for the pair whose registry is outdated, so that pair can no longer answer after it. A deleted registry makes the client stale instead, and both assertions are unchanged |
+
+## Fourth review
+
+Model-labelled verdicts on the tests that the fixes of K1266 and K910 changed, by a model that wrote neither.
+
+| Change | Verdict |
+|---|---|
+| `test_writer_behind_a_paused_socat_does_not_resume`, dfb442e2 | Right, and stricter for data: both cases must be refused. It gives up the resumption of a shared disk's writer behind a known proxy, which is the fix's recorded cost. Both cases now pass by the proxy's name, but `test_client_of_any_name_resumes_only_if_it_has_read_its_reply` still tests the unread reply |
+| The shared case of `test_writer_resumes_although_its_proxy_had_a_second_connection` is dropped | Justified: it expected the resumption that is now refused. The single-writer case is unchanged |
+| The socat client of a shared disk only reads in `test_client_survives_a_clean_restart_but_not_a_crash_with_a_rival` | Justified, by the same rule. It still checks the data after each restart, and the other three cases still write |
+| `ADirtyBitmapCoversWritesAndTrimsThroughMerges` calls `trim()`, ab25cd21 | As strict. The expected ranges are the same, and `ADirtyBitmapListsZeroedHoles` has the zeroing |
+| The expected failure of K910 is deleted, and `test_backup.py` has a helper | Stricter. `test_bitmap_lists_each_change_that_leaves_a_hole` has the same trim of a saved block, and compares the whole bitmap |

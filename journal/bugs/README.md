@@ -529,3 +529,6 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K833](K833-concurrent-creations-time-out.md): Concurrent `disk create` commands time out (open)
 - [K1400](K1400-reconnect-counts-as-an-exit.md): A target that replaced its connections to the monitors counted as exited
 - [K1342](K1342-two-unexplained-test-failures.md): Two tests have failed once each (open)
+- [K1450](K1450-torn-copy-after-a-restart.md): A token's copy of a shared disk is torn after a clean restart
+- [K1451](K1451-interrupted-detach.md): Some interrupted detaches cannot be repeated (open)
+- [K1452](K1452-former-runtime-directory.md): A former runtime directory counts as current (open)

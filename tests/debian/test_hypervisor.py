@@ -107,6 +107,23 @@ def test_example_domain_runs_under_apparmor(machine, tmp_path):
     assert machine.try_command("pgrep -x fencevol") == (1, "")
 
 
+def test_attachment_resumes_after_a_crash_of_the_hosts_unit(machine, tmp_path):
+    """The crash log's version is in System V shared memory, which a unit's settings can remove."""
+    machine.run_command("dpkg -i /mnt/fencevol.deb")
+    start_cluster(machine, tmp_path / "share")
+    socket_path = "/run/fencevol/nbd/nbd.sock"
+    machine.run_command("fencevol disk create vm-1 --size 64M")
+    token = machine.run_command(f"fencevol attach --socket {socket_path} vm-1").strip()
+    qemu_io = f"qemu-io -f raw 'nbd+unix:////{token}/vm-1?socket={socket_path}'"
+    machine.run_command(f"{qemu_io} -c 'write -P 1 0 4k'")
+    get_pid = "systemctl show --value -p MainPID fencevol-host"
+    old_pid = machine.run_command(get_pid)
+    machine.run_command(f"kill -KILL {old_pid}")
+    wait_until(lambda: machine.run_command(get_pid) not in ("0", old_pid), "the host restarts")
+    machine.run_command("systemctl start fencevol-host")
+    machine.run_command(f"{qemu_io} -c 'read -P 1 0 4k' -c 'write 0 4k'")
+
+
 def add_stop_command(machine, unit, command):
     directory = f"/etc/systemd/system/{unit}.service.d"
     machine.run_command(
