@@ -239,6 +239,20 @@ def test_drain_follows_a_failover(unstarted_cluster):
     cluster.run_cli("check")
 
 
+def test_drain_waits_for_a_late_failover(unstarted_cluster):
+    """K1462. The servers' target_timeout stands for the extension that an overload causes."""
+    cluster = unstarted_cluster
+    settings = [*SETTINGS, "target_timeout=7s", "host-0:target_timeout=700ms"]
+    cluster.start_cluster(host_count=1, settings=settings)
+    host, target = cluster.hosts[0], cluster.targets[1]
+    export, _handle = attach_and_write(host, cluster.create_disk())
+    target.pause_process()
+    crash_and_restart(host)
+    cluster.wait_for_exclusion(target)
+    target.resume_process()
+    assert read_block(host, export) == DATA
+
+
 def test_drain_does_not_wait_for_a_shard_that_waits_for_its_host(unstarted_cluster):
     """K948: a rebooted target without its peer needs the report or the fence of each host."""
     cluster = unstarted_cluster

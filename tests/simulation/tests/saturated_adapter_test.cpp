@@ -1,4 +1,5 @@
 // The cluster's own load fills the queue of an adapter, in which heartbeats wait behind data.
+#include "known_bugs/known_bug.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -104,6 +105,31 @@ TEST_F(SaturatedAdapter, IsNotInferredFromALongerPathThatCarriesTheLoad) {
   EXPECT_EQ(cluster.get_observer().get_view().targets[1].slow_part, SlowPart::link);
   conditions = {};
   finish_load();
+}
+
+// The load is 6.5 MB/s whatever the latency, so it is the peak rate of adapters without a limit.
+TEST_F(SaturatedAdapter, IsNotInferredFromASteadyLoad) {
+  std::vector<PendingRequest> writes;
+  const auto run_steady_load = [&](Duration duration) {
+    for (const Duration end = simulator.get_time() + duration; simulator.get_time() < end;
+         simulator.run_for(10ms)) {
+      const size_t host = writes.size() % host_count;
+      const uint64_t block = get_first_block(host, writes.size() / host_count % extents_per_host);
+      writes.push_back(send_request(*clients[host], OperationKind::write,
+                                    CellRange::make_blocks(block, 16), /*is_fua=*/true));
+    }
+  };
+  run_steady_load(3s);
+  LinkConditions& conditions =
+      network.get_link(get_target(1).machine, get_target(0).machine).conditions;
+  conditions = {60ms, 60ms};
+  run_steady_load(6s);
+  const bool is_excluded = cluster.get_observer().get_view().targets[1].slow_part == SlowPart::link;
+  conditions = {};
+  for (const PendingRequest& write : writes) {
+    EXPECT_EQ(wait_for_answer(write), Outcome::success);
+  }
+  expect_bug("K1460", !is_excluded, "a target with a slow link is in sync after 6 s");
 }
 
 // The parameter is the adapter's rate in MiB/s. Four writers have 8 MiB in flight.

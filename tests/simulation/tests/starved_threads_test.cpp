@@ -1,5 +1,6 @@
 // A node lacks processor time: its threads run late, and then not at all for longer than a timeout.
 #include "base/counters.h"
+#include "known_bugs/known_bug.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -66,6 +67,14 @@ TEST_F(StarvedThreads, OfATargetAreNoSlowLink) {
     delay_node(get_target(0));
   }
   expect_no_exclusion();
+}
+
+TEST_F(StarvedThreads, ThatNeverRecoverGetTheirTargetExcluded) {
+  for (const Duration end = simulator.get_time() + 60s; simulator.get_time() < end;) {
+    delay_node(get_target(0));
+  }
+  expect_bug("K1461", get_view().is_fully_in_sync(TargetId{0}),
+             "a target that has run for 2% of the last 60 s is in sync");
 }
 
 TEST_F(StarvedThreads, OfOneHostFenceNobody) {

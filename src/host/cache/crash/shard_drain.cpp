@@ -16,6 +16,9 @@ constexpr size_t max_write_block_count = 64;
 constexpr size_t max_uncommitted_write_count = 32;
 // Besides the time of a failover. A shard can wait for this host's fence, which its join requests.
 constexpr Duration progress_timeout = 5s;
+// An overload delays a failover by up to stall_timeout. This limit holds for a longer one, because
+// the host cannot join until the drain ends.
+constexpr Duration max_failover_delay = 15s;
 constexpr Duration view_poll_interval = 2ms;
 constexpr Duration reconnect_delay = 50ms;
 
@@ -88,6 +91,13 @@ const HostEntry* ShardDrain::find_own_entry() const {
              : nullptr;
 }
 
+// Whether the monitors may still be waiting for a silent target of the shard.
+bool ShardDrain::may_await_failover(TimePoint now) const {
+  const ShardEntry& entry = view_->get_shard(shard_);
+  return !is_refused_ && entry.epoch == record_.epoch && entry.in_sync.size() > 1 &&
+         now - start_time_ < std::min(context_.node.settings.stall_timeout, max_failover_delay);
+}
+
 void ShardDrain::follow_view() {
   view_timer_->start(view_poll_interval);
   if (!view_) {
@@ -105,7 +115,9 @@ void ShardDrain::follow_view() {
       host != nullptr && host->epoch == epoch && host->state == HostState::active;
   const TimePoint now = context_.loop.get_time();
   const Duration timeout = progress_timeout + context_.node.settings.target_timeout;
-  progress_time_ = progress_time_.value_or(now);
+  if (!progress_time_ || (is_active && may_await_failover(now))) {
+    progress_time_ = now;
+  }
   if (now - *progress_time_ >= timeout) {
     finish_drain(
         is_active
@@ -144,6 +156,7 @@ void ShardDrain::handle_close(const Error& error) {
   if (!std::exchange(has_logged_close_, true)) {
     log_warning("shard {}: the crash drain reconnects: {}", shard_, error.message);
   }
+  is_refused_ = error.code == ErrorCode::connection_refused;
   view_timer_->start(reconnect_delay);
   connection_.reset();
 }

@@ -34,6 +34,7 @@ class ShardDrain {
 
  private:
   const HostEntry* find_own_entry() const;
+  bool may_await_failover(TimePoint now) const;
   void follow_view();
   void connect(const std::string& address);
   void handle_close(const Error& error);
@@ -54,7 +55,10 @@ class ShardDrain {
   ShardEpoch epoch_{};  // Of the last connection.
   size_t sent_count_ = 0;
   size_t committed_count_ = 0;
-  std::optional<TimePoint> progress_time_;  // Of the first poll with a view since the last commit.
+  const TimePoint start_time_ = context_.loop.get_time();
+  // Of the first poll with a view since the last commit, or the last one that awaited a failover.
+  std::optional<TimePoint> progress_time_;
+  bool is_refused_ = false;  // The last connection has ended with connection_refused.
   bool has_logged_close_ = false;
   Callback<Status> done_;
   const std::unique_ptr<Timer> view_timer_;
