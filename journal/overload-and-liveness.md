@@ -58,6 +58,6 @@ Three things needed more than the delay:
 
 - A node that loses power, or is cut off, while it is overloaded is noticed after up to `stall_timeout`, and a leader after up to 4 s. Two seconds after the overload, a silent target is excluded within 0.8 s again.
 - A host with a delay of 300 to 940 ms has 4.8 to 15 s, where it had 15 s.
-- A link that becomes longer while it carries two thirds of its highest rate, or lossy while it keeps 10 MB/s, stays in use. So does one that has always been slower than its peer's, if it carries 2 MB/s.
+- A link that becomes lossy while it keeps 10 MB/s stays in use. One that became longer under a steady load did too ([K1460](bugs/README.md)). One that has always been slower than its peer's stays if it carries 2 MB/s.
 - A machine that freezes without any earlier delay is still a failed one. So is a link with a standing queue whose capacity has fallen by a third.
 - Nothing here has run on separate machines, or with more than 192 hosts.

@@ -17,6 +17,8 @@ constexpr uint8_t saturation_bit = 0x80;
 constexpr Duration delay_unit = 8ms;
 // Of target_timeout: 25 ms by default, which is half of the round trip of a slow link.
 constexpr int fast_round_trip_divisor = 28;
+// Probes that are all fast for this long show that the link carries its traffic without a queue.
+constexpr int unqueued_timeout_count = 2;
 // In bytes per second. A lossy link carries less.
 constexpr double min_working_rate = 10e6;
 // The verdict on a slow link takes about four timeouts.
@@ -80,8 +82,18 @@ void LinkProber::accept_stream(std::unique_ptr<Stream> stream) {
       [this, id](const Error&) { echo_connections_.erase(id); });
 }
 
+// A steady load is always near its peak. It explains no queue that it has not caused before.
+OverloadEvidence LinkProber::compute_own_overload() {
+  OverloadEvidence own = get_own_overload_();
+  if (own.is_saturated) {
+    recent_rate_.record_sample(context_.runtime.get_network_traffic(), context_.loop.get_time());
+    own.is_saturated = recent_rate_.exceeds_unqueued_rates();
+  }
+  return own;
+}
+
 LinkProber::Probe LinkProber::make_answer() {
-  const OverloadEvidence own = get_own_overload_();
+  const OverloadEvidence own = compute_own_overload();
   const auto delay = std::min<int64_t>(own.delay / delay_unit, saturation_bit - 1);
   return {static_cast<uint8_t>(delay | (own.is_saturated ? saturation_bit : 0))};
 }
@@ -105,7 +117,7 @@ void LinkProber::send_probe() {
     return;
   }
   const OverloadEvidence peer = compute_peer_overload();
-  const OverloadEvidence pair = peer.combine_with(get_own_overload_());
+  const OverloadEvidence pair = peer.combine_with(compute_own_overload());
   if (!view_->is_speed_comparable() || pair.is_saturated) {
     window_.clear_samples();
   }
@@ -129,16 +141,22 @@ void LinkProber::finish_probe(Probe answer) {
                     (answer.overload & saturation_bit) != 0};
   if (std::exchange(has_answered_, true) && send_time_) {
     const Duration round_trip = now - *send_time_;
-    const bool is_queued = peer_overload_.is_saturated || get_own_overload_().is_saturated;
+    const OverloadEvidence own = compute_own_overload();
+    const bool is_queued = peer_overload_.is_saturated || own.is_saturated;
     queue_delays_.record_sample(is_queued ? round_trip : Duration{}, now);
     // The wait for a processor is not the link's fault.
-    const Duration waits = 2 * (get_own_overload_().delay + peer_overload_.delay);
+    const Duration waits = 2 * (own.delay + peer_overload_.delay);
     window_.record_sample(std::max(round_trip - waits, Duration{}), now);
     // A starved machine's link has a varying capacity, so its queue can form below its peak. Unlike
     // a longer path it still has fast probes, and unlike a lossy one it keeps its rate.
     recent_rate_.record_sample(context_.runtime.get_network_traffic(), now);
-    if (recent_rate_.is_saturated() && round_trip < timeout_ / fast_round_trip_divisor) {
+    if (round_trip >= timeout_ / fast_round_trip_divisor) {
+      slow_probe_time_ = now;
+    } else if (recent_rate_.is_saturated()) {
       window_.clear_samples();
+    }
+    if (now - slow_probe_time_ >= unqueued_timeout_count * timeout_) {
+      recent_rate_.record_unqueued_rates();
     }
   }
   send_time_.reset();

@@ -54,6 +54,7 @@ class LinkProber {
 
   void accept_stream(std::unique_ptr<Stream> stream);
   void send_probe();
+  OverloadEvidence compute_own_overload();
   Probe make_answer();
   void finish_probe(Probe answer);
   OverloadEvidence compute_peer_overload() const;
@@ -75,6 +76,7 @@ class LinkProber {
   std::unique_ptr<ProbeConnection> connection_;
   bool has_answered_ = false;  // On `connection_`. The first answer includes the handshake.
   std::optional<TimePoint> send_time_;
+  TimePoint slow_probe_time_;  // Of the last answer that was not fast.
   const std::unique_ptr<Timer> timer_;
 };
 

@@ -10,6 +10,8 @@ namespace {
 constexpr int windows_per_peak = 4;
 // Retransmissions take a part of a saturated link.
 constexpr double saturated_fraction = 2.0 / 3;
+// A steady load varies by less than this factor.
+constexpr double min_rate_increase = 1.15;
 
 }  // namespace
 
@@ -28,6 +30,18 @@ void SaturationDetector::record_sample(NetworkTraffic totals, TimePoint now) {
       update_direction(&NetworkTraffic::received_bytes, peak_receive_rate_);
   is_saturated_ =
       update_direction(&NetworkTraffic::sent_bytes, peak_send_rate_) || is_input_saturated;
+}
+
+void SaturationDetector::record_unqueued_rates() {
+  unqueued_receive_rate_ = compute_rate(&NetworkTraffic::received_bytes, window_);
+  unqueued_send_rate_ = compute_rate(&NetworkTraffic::sent_bytes, window_);
+}
+
+bool SaturationDetector::exceeds_unqueued_rates() const {
+  return compute_rate(&NetworkTraffic::received_bytes, window_) >=
+             min_rate_increase * unqueued_receive_rate_ ||
+         compute_rate(&NetworkTraffic::sent_bytes, window_) >=
+             min_rate_increase * unqueued_send_rate_;
 }
 
 bool SaturationDetector::update_direction(uint64_t NetworkTraffic::*direction,

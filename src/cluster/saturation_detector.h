@@ -20,6 +20,10 @@ class SaturationDetector {
   void record_sample(NetworkTraffic totals, TimePoint now);
   // Whether, in the last `window`, a direction has carried nearly its peak rate.
   bool is_saturated() const { return is_saturated_; }
+  // Notes that the link carries the rates of the last `window` without a queue. Requires a sample.
+  void record_unqueued_rates();
+  // Whether a direction has since become faster, so that the traffic can be the cause of a queue.
+  bool exceeds_unqueued_rates() const;
 
  private:
   struct Sample {
@@ -38,6 +42,8 @@ class SaturationDetector {
   std::deque<Sample> samples_;
   double peak_receive_rate_ = 0;
   double peak_send_rate_ = 0;
+  double unqueued_receive_rate_ = 0;
+  double unqueued_send_rate_ = 0;
   bool is_saturated_ = false;
 };
 

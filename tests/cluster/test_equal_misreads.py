@@ -10,7 +10,9 @@ from store_damage import corrupt_blocks, match_journal_blocks
 
 def fence_writer_with_corrupt_journal(cluster):
     """Returns the disk, and a function that restores the journal, once the fence waits."""
-    cluster.start_cluster(settings=["target.cache_size=0", "idle_fence_timeout=10min"])
+    # The dirty timeout prevents a checkpoint between the writes and the kill.
+    settings = ["target.cache_size=0", "idle_fence_timeout=10min", "host.dirty_timeout=10min"]
+    cluster.start_cluster(settings=settings)
     writer, disk = cluster.hosts[1], cluster.create_disk()
     names = list(dict.fromkeys(event["subject"] for event in cluster.list_events("joined")))
     is_journal = match_journal_blocks(names.index(writer.name), range(1 << 32))

@@ -1,5 +1,4 @@
 // The cluster's own load fills the queue of an adapter, in which heartbeats wait behind data.
-#include "known_bugs/known_bug.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -129,7 +128,7 @@ TEST_F(SaturatedAdapter, IsNotInferredFromASteadyLoad) {
   for (const PendingRequest& write : writes) {
     EXPECT_EQ(wait_for_answer(write), Outcome::success);
   }
-  expect_bug("K1460", !is_excluded, "a target with a slow link is in sync after 6 s");
+  EXPECT_TRUE(is_excluded) << "K1460";
 }
 
 // The parameter is the adapter's rate in MiB/s. Four writers have 8 MiB in flight.
