@@ -56,3 +56,13 @@ Model-labelled verdicts on the tests that the fixes of K1266 and K910 changed, b
 | The socat client of a shared disk only reads in `test_client_survives_a_clean_restart_but_not_a_crash_with_a_rival` | Justified, by the same rule. It still checks the data after each restart, and the other three cases still write |
 | `ADirtyBitmapCoversWritesAndTrimsThroughMerges` calls `trim()`, ab25cd21 | As strict. The expected ranges are the same, and `ADirtyBitmapListsZeroedHoles` has the zeroing |
 | The expected failure of K910 is deleted, and `test_backup.py` has a helper | Stricter. `test_bitmap_lists_each_change_that_leaves_a_hole` has the same trim of a saved block, and compares the whole bitmap |
+
+## Fifth review
+
+Model-labelled verdicts by a model that wrote none of the changes. It only read them, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| The simulator's snapshot commands stop with the recovery, e55d9da2 | **Slightly loosened, and not shown to be right.** The faults, the workload during them and all checks are the same, and every image is still read and deleted. But no seed runs snapshot commands during the applications' contention or the VM's completion any more, and nothing replaces that. Nobody has listed what filled seed 273's store: about 11 images of 32 data blocks explain a third of its 1,049 blocks. Merges that fall behind the deletions would look the same. The same commands run for 30 s before, so another seed can fill its store again. As strict would be the old workload on a store that is shown to hold it |
+| `CopyWithoutItsHeaderDoesNotBecomeTheDisk` cuts the power at the settlement, 13beded9 | Justified, and as strict for its subject. `move.settled` is counted after the commit and before the second wait for the floors, so the old stores are still accepted and only the header check keeps the source. An event replaces 20 ms, and both assertions are unchanged. Later cuts belong to `StoresWithoutTheActivationAreRefusedOnceTheSourceIsGone` |
+| `AStagedBlockIsNotLost` expects the read to succeed, d6f79c0d | Justified by K1362, and stricter: K242's `corruption` still fails it, and so does `unavailable`. It does not compare that read's bytes; `verify_blocks` reads the block again afterwards. It no longer covers the answer `pending` for a staged block that the joiner cannot send |

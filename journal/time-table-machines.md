@@ -142,3 +142,53 @@ That run and two others restarted every host and read all data back.
 
 The typical saved write is two round trips of these tunnels, and a host that sent to both targets would save one for twice its bytes. The tail is that of whichever machine is starved, and plain TCP has it too.
 What remains ours is the primary's limit after a stall, and the exclusions above.
+
+## After
+
+The question, written before the runs: 11 of 21 runs excluded a running target (K730). Does 0d930b46, which has the [rule for overloaded nodes](overload-and-liveness.md) and the
+[fix for jittery links](jittery-links.md), still do so? What is its saved-write p99 beside 49ed8567 and plain TCP in the same minutes? Is a target that is killed or partitioned at full load still excluded, and after how long?
+
+A new cluster of the same shape ran the commits alternately: 20 s of warm-up, 60 s at 150,000 ops/s, and 10 s of plain TCP beside the idle nodes. Every read was verified, and each run restarted its hosts, read everything back and passed `check`.
+**These machines were more starved than the earlier ones**, and I replaced none. Cells have the median and the worst machine, in ms. The generators dropped the requests that exceeded their backlog, so those runs' tails are too low.
+
+| Commit | Saved write p50 | p99 | Plain TCP p50; p99 | p99 ratio | Steal: hosts | Targets | Dropped | Running targets excluded, with the verdict's round trip in ms | Fences |
+|---|---|---|---|--:|---|---|--:|---|--:|
+| 49ed8567 | 11; 214 | 214; 27,500 | 21; 3,000 | 0.07 | 0.8; 3.4 | 0.9; 1.1 | 69,099 | Prefill 101, plain TCP 78 | 0 |
+| 0d930b46 | 21; 158 | 6,650; 19,700 | 27; 4,660 | 1.4 | 1.0; 3.5 | 1.2; 2.8 | 10,766 | Plain TCP 53 | 0 |
+| 49ed8567 | 15; 127 | 8,540; 27,100 | 205; 2,080 | 4.1 | 1.1; 3.8 | 0.9; 1.8 | 0 | Prefill 76 | 0 |
+| 0d930b46 | 31; 338 | 11,300; 47,200 | 102; 1,420 | 8.0 | 0.9; 3.6 | 1.0; 3.7 | 136,889 | Warm-up 135, load 68, plain TCP 75 | 0 |
+| 49ed8567 | 11; 196 | 3,440; 49,900 | 97; 4,640 | 0.7 | 1.1; 4.0 | 0.7; 1.9 | 216,679 | Load 69, plain TCP 123 | 0 |
+| 0d930b46 | 12; 94 | 210; 3,840 | 16; 1,090 | 0.2 | 0.8; 3.6 | 0.7; 2.6 | 0 | Plain TCP 88 | 0 |
+
+**0d930b46 still excludes running targets: five times, as did 49ed8567, and in every run.** All ten were `link` verdicts. Under the job's own traffic it did so in one run of three, and 49ed8567 in all three, which is too few runs to show a gain.
+Those two targets had 4.0 and 1.9 cores of steal. Plain TCP is other traffic, which the rule does not count as a saturation.
+
+**The runs show no gain in latency.** 0d930b46 had the higher p50 in all three pairs and the higher p99 in two. It also had the more starved target in all three, so they show no loss either. One machine of hosts had 3.4 to 4.0 cores of steal
+in every run, and the worst p99 in five. The slowest run began its load while a target was resyncing.
+
+These runs were not traced, so nothing divides a request. The median machines of 0d930b46, in the order of the runs:
+
+| | First | Second | Third |
+|---|--:|--:|--:|
+| The limit's two echoes, p50 in ms | 5.0 + 9.1 | 4.3 + 4.2 | 3.7 + 5.3 |
+| Their p99 | 28 + 69 | 31 + 146 | 17 + 22 |
+| Eight hosts: cores in user mode, in the kernel, and waiting for a processor | 0.56, 0.51, 0.91 | 0.58, 0.50, 0.80 | 0.61, 0.54, 0.90 |
+| Their machine with its generator and tunnel: cores, and MB/s sent | 2.2, 54 | 2.2, 50 | 2.4, 57 |
+| A target: cores in user mode, in the kernel, and waiting for a processor | 0.80, 1.26, 0.21 | 0.70, 1.38, 0.18 | 0.83, 1.62, 0.19 |
+| Its machine: cores of 8, and MB/s received | 3.7, 138 | 3.5, 128 | 4.0, 148 |
+| Its drive: log writes in flight, and MB/s | 1.9, 209 | 1.7, 200 | 1.7, 241 |
+| A monitor, cores | 0.17 | 0.20 | 0.17 |
+| Prefill: half, 90% and the last machine, in s | 15, 28, 28 | 14, 18, 23 | 13, 19, 21 |
+
+A target of 49ed8567 used 2.3 to 2.4 cores, and its eight hosts 1.1. No role's median machine used half of its cores, so they still mostly wait.
+
+The last run then had two faults at 150,000 ops/s, each once, on a healthy pair whose targets had under 0.6 cores of steal. So they do not measure the extended timeouts of a starved target.
+
+| Fault | Excluded from all shards after | In sync again | Longest stall of the step, median machine |
+|---|--:|---|--:|
+| A target is killed | 0.04 s | 7 s after its start | 1.7 s |
+| Its peer's machine is cut off for 9 s | 0.75 s after its last echo | 8 s after the cut ended | 1.0 s |
+
+The step without a fault had a stall of 1.2 s. The kill's time compares two machines' clocks, which agree within tens of ms.
+
+The fix of [K1460](bugs/K1460-steady-load-hides-a-slow-link.md) came after these runs. It calls more saturated links slow, and has not run on separate machines.
