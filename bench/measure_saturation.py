@@ -20,7 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-BRIDGE_ADDRESS = "10.77.0.1"
+BRIDGE_ADDRESS = "10.201.0.1"
 FIRST_PORT = 7400
 NAMESPACE_VARIABLE = "FENCEVOL_SATURATION_NAMESPACE"
 COUNTED_EVENT_KINDS = ("slow", "exclusion", "fencing", "leader")
@@ -74,7 +74,7 @@ class Cluster:
             for index, name in enumerate(self.hosts)
         }
         self.addresses = {
-            machine: f"10.77.{1 + index // 250}.{1 + index % 250}"
+            machine: f"10.201.{1 + index // 250}.{1 + index % 250}"
             for index, machine in enumerate(dict.fromkeys(self.node_machines.values()))
         }
         if unknown := set(arguments.limit + arguments.starve) - set(self.addresses):
@@ -91,7 +91,7 @@ class Cluster:
         for machine, address in self.addresses.items():
             commands = [f"address add {address}/16 dev eth0", "link set eth0 up", "link set lo up"]
             control = self.arguments.congestion_control
-            commands += [f"route replace 10.77.0.0/16 dev eth0 congctl {control}"]
+            commands += [f"route replace 10.201.0.0/16 dev eth0 congctl {control}"]
             run_batch("ip", commands, "-n", machine)
 
     def format_nodes(self) -> None:
