@@ -45,8 +45,3 @@ A waiter of A can stay behind another host's request, as it would have without t
 ## Wrong guess
 
 D alone gained a quarter at depth 32, where I expected a doubling. Looking for the reason found B, and a test of C that counted 39 reads for 20 writes found A.
-
-## A seed that filled its store
-
-After these changes, seed 273 of the simulator failed with an unexpected `ENOSPC`, one of 700. Its store of 8 MiB was really full, with 1,049 live blocks, and the final check found no leak. The VM's completion had taken 29 s,
-and the snapshot commands had gone on meanwhile, without faults to slow them. I did not list the layers that held the blocks. The commands now stop with the recovery; the stores, the faults and the checks are unchanged.

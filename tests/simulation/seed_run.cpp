@@ -130,8 +130,6 @@ class SeedRun {
     }
     run_phase("faults", run_faults(profile, fault_duration), fault_duration + phase_timeout);
     run_phase("recovery", recover_cluster());
-    // The VM's completion can take 30 s, in which further layers could fill a store of 8 MiB.
-    snapshots_.request_stop();
     if (has_applications_) {
       run_phase("application completion", applications_.stop_applications());
       run_phase("VM completion", vm_.stop_vm());

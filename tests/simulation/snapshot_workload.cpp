@@ -42,7 +42,7 @@ void SnapshotWorkload::start_commands() {
 }
 
 Task<Status> SnapshotWorkload::stop_commands() {
-  request_stop();
+  is_stopping_ = true;
   while (!tasks_.is_empty()) {
     workload_.start_burst(0);
     co_await cluster_.sleep(max_poll_interval);

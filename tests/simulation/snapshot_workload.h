@@ -16,8 +16,6 @@ class SnapshotWorkload {
       : cluster_(cluster), random_(cluster.get_random()), workload_(workload) {}
 
   void start_commands();
-  // Starts no further command.
-  void request_stop() { is_stopping_ = true; }
   // Requires a healthy cluster. Reads every name, and then deletes it.
   Task<Status> stop_commands();
 
