@@ -1,4 +1,5 @@
 #include "host/cache/sent_writes.h"
+#include "base/experiment.h"
 
 #include <boost/container/static_vector.hpp>
 
@@ -138,6 +139,7 @@ BlockBuffer SentWrites::get_snapshot(const CachedBlock& block) {
 
 void SentWrites::start_write(Write& write) {
   write.send_time = loop_.get_time();
+  trace_event(TraceKind::host_send, to_integer(shard_), write.blocks.size(), write.sequence);
   block_count_ += write.blocks.size();
   recalled_block_count_ += write.is_recalled ? write.blocks.size() : 0;
   send_write(write);

@@ -1,4 +1,5 @@
 #include "host/cache/write_pipeline.h"
+#include "base/experiment.h"
 
 #include <boost/container/static_vector.hpp>
 
@@ -245,6 +246,7 @@ void WritePipeline::expire_dirty_blocks() {
 }
 
 void WritePipeline::handle_commit(const CommitNotice& notice) {
+  trace_event(TraceKind::host_commit, to_integer(shard_), 0, notice.sequence);
   update_rate(notice);
   const uint64_t block_count = sent_.handle_commit(notice.sequence);
   budget_.release(block_count);

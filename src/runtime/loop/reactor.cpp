@@ -1,4 +1,5 @@
 #include "runtime/loop/reactor.h"
+#include "base/experiment.h"
 
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -118,6 +119,13 @@ void Reactor::run_iteration() {
   run_receive_timers();  // Before the output phase, whose multishot receives can take every buffer.
   run_timers(output_timers_);
   const TimePoint end_time = read_boot_clock();
+  if (get_switch(Switch::trace) != 0) {
+    thread_local Duration busy_time{};
+    busy_time += end_time - start_time;
+    if (busy_time > 1ms || end_time - start_time > 200us) {
+      trace_event(TraceKind::long_iteration, 0, 0, (end_time - start_time).count(), std::exchange(busy_time, {}).count());
+    }
+  }
   longest_turn_.record_sample(end_time - start_time, end_time);
 }
 

@@ -1,4 +1,5 @@
 #include "target/replication/primary.h"
+#include "base/experiment.h"
 
 #include "base/check.h"
 #include "base/counters.h"
@@ -107,6 +108,7 @@ void Primary::advance_commit() {
   if (lsn <= get_store_commit().lsn) {
     return;
   }
+  trace_event(TraceKind::primary_commit, to_integer(core_.shard), 0, lsn);
   core_.proof.record_durable_lsn(lsn);
   core_.commit_records(lsn);
   commit_stall_start_.reset();

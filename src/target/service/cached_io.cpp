@@ -1,4 +1,5 @@
 #include "target/service/cached_io.h"
+#include "base/experiment.h"
 
 #include <algorithm>
 
@@ -131,6 +132,7 @@ void CachedIo::append_batch() {
       log_.append(std::move(batch.requests), std::move(batch.write), std::move(batch.data));
   for (auto write = pending_writes_.end() - write_count; write != pending_writes_.end(); ++write) {
     write->lsn = lsn;
+    trace_event(TraceKind::primary_receive, 0, to_integer(write->host), write->sequence, lsn);
   }
 }
 
@@ -203,6 +205,7 @@ Status CachedIo::append_record(HostIdentity host, uint64_t sequence, RecordBody 
     }
   } else if (write != nullptr) {
     append_with_mirrors(log_, {{id}}, write->blocks, data);
+    trace_event(TraceKind::primary_receive, 0, to_integer(host.host), sequence, log_.get_state().position.lsn);
   } else {
     log_.append({{id}}, std::move(body), {});
   }

@@ -1,4 +1,5 @@
 #include "target/store/group_shard.h"
+#include "base/experiment.h"
 
 #include "base/check.h"
 #include "base/checksum.h"
@@ -52,6 +53,7 @@ void GroupShard::on_entry_durable(LogEntryBody body, std::vector<StoredBlock> bl
 void GroupShard::on_batch_durable() {
   update_reservation();
   if (std::exchange(has_durable_lsn_advanced_, false) && on_durable_) {
+    trace_event(TraceKind::store_durable, to_integer(get_shard()), 0, durable_lsn_);
     const std::shared_ptr<Callback<>> handler = on_durable_;
     (*handler)();
   }
@@ -81,6 +83,7 @@ void GroupShard::append(const RecordHeader& header, ByteView data) {
   FENCEVOL_CHECK(data.size() == (write == nullptr ? 0 : write->blocks.size()) * block_size,
                  "shard={} lsn={} size={}", get_shard(), header.position.lsn, data.size());
   FENCEVOL_CHECK(!pending_truncation_lsn_, "shard={} appends during a truncation", get_shard());
+  trace_event(TraceKind::store_append, to_integer(get_shard()), data.size() / block_size, header.position.lsn);
   apply_appended_record(header);
   if (std::holds_alternative<ShardQuota>(header.body)) {
     update_reservation();

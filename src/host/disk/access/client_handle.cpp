@@ -1,4 +1,5 @@
 #include "host/disk/access/client_handle.h"
+#include "base/experiment.h"
 
 #include "base/check.h"
 #include "base/counters.h"
@@ -212,7 +213,15 @@ void ClientHandle::flush(Callback<Status> done) {
     return;
   }
   Request& request = start_request({}, std::move(done));
-  io_.flush(write_state_, [this, &request] { finish_request(request, {}); });
+  if (get_switch(Switch::trace) != 0) {
+    trace_event(TraceKind::flush_begin, 0, info_.name.ends_with("shared") ? 2400 : std::atoi(info_.name.c_str() + info_.name.find_last_not_of("0123456789") + 1), reinterpret_cast<uintptr_t>(&request),
+                to_integer(volume_.get_identity().host));
+  }
+  io_.flush(write_state_, [this, &request] {
+    trace_event(TraceKind::flush_end, 0, 0, reinterpret_cast<uintptr_t>(&request));
+    finish_request(request, {});
+  });
+  trace_event(TraceKind::flush_submitted);
 }
 
 void ClientHandle::get_allocation(uint64_t offset, uint64_t length,

@@ -1,4 +1,5 @@
 #include "target/store/log/log_writer.h"
+#include "base/experiment.h"
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -445,6 +446,7 @@ void LogWriter::finish_batch() {
   GroupStatistics& statistics = context_.statistics;
   const Duration::rep ticks = (progress_time_ - write_start_time_).count();
   ++statistics.log_write_count;
+  trace_event(TraceKind::file_io, 0, batch.header.get_block_count(), ticks);
   statistics.total_log_write_ticks += ticks;
   statistics.max_log_write_ticks = std::max(statistics.max_log_write_ticks.load(), ticks);
 
