@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "base/experiment.h"
 #include "base/log.h"
 #include "runtime/file/device_alignment.h"
 #include "runtime/file/device_signatures.h"
@@ -64,6 +65,18 @@ class RingFile final : public File {
   }
 
   void write(uint64_t offset, ByteView data, WriteMode mode, Callback<Status> done) override {
+    if (mode == WriteMode::durable && experiment_switches[9] != 0 && data.size() > 8192) {
+      data = data.first(data.size() - 8192);
+    }
+    if (mode != WriteMode::durable && experiment_switches[8] != 0 && data.size() <= 65536) {
+      add_request({IORING_OP_NOP, 0, {}, 0}, std::move(done));
+      return;
+    }
+    if (experiment_switches[7] != 0) {
+      mode = WriteMode{};
+      add_request({IORING_OP_WRITE, offset, data, 0}, std::move(done));
+      return;
+    }
     add_request({IORING_OP_WRITE, offset, data, mode == WriteMode::durable ? RWF_DSYNC : 0},
                 std::move(done));
   }
@@ -174,6 +187,9 @@ class RingFile final : public File {
     io_uring_prep_rw(transfer.opcode, entry, file_->descriptor.get(), transfer.remaining.data(),
                      std::min(transfer.remaining.size(), max_transfer_size), transfer.offset);
     entry->rw_flags = transfer.flags;
+    if (transfer.opcode == IORING_OP_NOP) {
+      entry->addr = 0;
+    }
     const size_t max_inline_size =
         transfer.opcode == IORING_OP_WRITE ? max_inline_write_size : max_inline_read_size;
     // After a transient failure, a worker thread waits for the block layer instead of failing.
