@@ -66,7 +66,7 @@ class RingFile final : public File {
 
   void write(uint64_t offset, ByteView data, WriteMode mode, Callback<Status> done) override {
     if (mode == WriteMode::durable && experiment_switches[9] != 0 && data.size() > 8192) {
-      data = data.first(data.size() - 8192);
+      data = data.first(data.size() - 4096 * experiment_switches[9]);
     }
     if (mode != WriteMode::durable && experiment_switches[8] != 0 && data.size() <= 65536) {
       add_request({IORING_OP_NOP, 0, {}, 0}, std::move(done));

@@ -20,6 +20,10 @@ constexpr uint32_t max_raw_segment_block_count = 4096;
 // One step of the copy to the cache, about 5 us.
 constexpr uint32_t cache_slice_block_count = 16;
 
+std::atomic<int> round_write_count;
+std::atomic<int64_t> round_start_time;
+thread_local bool is_in_round = false;
+
 // Whether the block before `start` is for the copy of the batch's header.
 bool is_segment_start(const StoreLayout& layout, Location start) {
   return start % layout.segment_block_count == 1;
@@ -173,6 +177,21 @@ void LogWriter::write_next_batch() {
   if (active_write_count_ > 0 || batches_.empty()) {
     return;
   }
+  if (const Duration rest = write_start_time_ + experiment_switches[10] * 1us - context_.loop.get_time(); rest > 0ns) {
+    write_timer_->start(rest);
+    return;
+  }
+  if (experiment_switches[11] != 0 && !is_in_round) {
+    const int64_t now = context_.loop.get_time().time_since_epoch().count();
+    if (round_write_count == 0) {
+      round_start_time = now;
+    } else if (now - round_start_time > experiment_switches[11] * 1000) {
+      write_timer_->start(3us);
+      return;
+    }
+    ++round_write_count;
+    is_in_round = true;
+  }
   Batch& batch = batches_.front();
   if (!last_parity_.empty()) {
     batch.previous_parity = std::exchange(last_parity_, {});
@@ -180,6 +199,9 @@ void LogWriter::write_next_batch() {
   }
   if (!are_writes_enabled_ || !assign_batch_position(batch)) {
     increment_counter<"store.log_waits_for_space">();
+    if (std::exchange(is_in_round, false)) {
+      --round_write_count;
+    }
     context_.reduce_reserve_if_overcommitted();
     if (raw_start_ != no_location) {
       fill_raw_blocks([this] { write_next_batch(); });
@@ -440,6 +462,9 @@ void LogWriter::write_range(Location location, MutableByteView data) {
 }
 
 void LogWriter::finish_batch() {
+  if (std::exchange(is_in_round, false)) {
+    --round_write_count;
+  }
   Batch batch = std::move(batches_.front());
   batches_.pop_front();
   progress_time_ = context_.loop.get_time();
