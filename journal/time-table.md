@@ -90,6 +90,8 @@ The baseline 8a6c831 ran once at the same sizes, with its own generator and with
 Hosts computed for 3.2 cores, sent for 3.2 and waited for a CPU for 2.8. The data threads worked for 22 to 40% of their time. The drive was still 99% busy, now with 14,400 log writes instead of 12,600: a faster log writes more batches, which
 uses up the bytes that compaction saved. A log write's p99 fell from 1.67 to 1.21 ms. The log is the largest hop in 31% of the slowest writes, and half of those start in 5 of 200 intervals of 10 ms.
 
+With the full stores, on a drive that throttled, three alternating runs of 60 s show [no gain at 75,000 ops/s, and a loss at 150,000](bugs/K1470-longer-backlog-on-a-throttled-drive.md).
+
 ## The log: four designs that were not adopted
 
 Each rotated with the unchanged code within one run, by the switches of 4936abac.
@@ -106,5 +108,5 @@ Each rotated with the unchanged code within one run, by the switches of 4936abac
 1. **A drive that throttles.** With the main job's stores of 16 GiB, it takes 320 to 560 MB/s for most of a run at 150,000 ops/s, where two plain copies are 860. At 75,000 they are 430. No design keeps up with that.
 2. **The flush.** This drive's cache is not protected. Without flushes the median is 0.87 ms, which is the limit.
 3. **Compaction's requests.** They cost 0.5 ms of the median, and [fewer need more bytes](compaction-requests.md#the-two-aims-exclude-each-other).
-4. **Stolen processor time.** The same job in memory has a p99 of 1.6 to 3.3 ms on these machines, so 2 ms on a drive cannot be shown on them.
+4. **The tail without the drive.** The same job in memory has a p99 of 1.6 ms without steal, and 3.3 ms with 1.8 cores of it. That leaves a drive at most 0.4 ms, and its own p99 is 0.9.
 5. **7.7 KB for each operation** is out of reach with today's guarantees: data and metadata take 6.0, compaction 1.6 to 1.8, and the batches 1.2 at 150,000 ops/s and 3 at 75,000.

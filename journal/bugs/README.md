@@ -536,3 +536,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1461](K1461-starved-target-is-never-excluded.md): A permanently starved target is never excluded (open)
 - [K1462](K1462-drain-ends-before-a-late-failover.md): The crash drain gave up before the failover of an overloaded target
 - [K1343](K1343-seed-fills-its-store.md): A seed of the simulator filled its store (open)
+- [K1470](K1470-longer-backlog-on-a-throttled-drive.md): A throttled drive has a longer backlog than in release 0.3.0 (open)

@@ -124,3 +124,44 @@ The closed-loop workloads, by the same method:
 A skeleton without locks, index or compaction has a p99 of 1.2 to 1.8 ms in memory, on 8.4 cores. The journal has the profiles of
 [targets](../target-data-path.md) and [hosts](../host-data-path.md), the gain of [the CPU placement](../thread-placement.md), and
 [the steps of a saved write](../main-job.md#the-steps-of-a-saved-write).
+
+## Release 0.3.0 against 0.2.0
+
+Commit `d212068c` and release 0.2.0 (`328edd5`) ran alternately, three times for 60 s each:
+
+```sh
+bench/run-fleet DIR --no-read-back
+bench/run-fleet DIR --no-read-back --bin OLD/build/bin --generator build/bin/fencevol-bench --plain-names
+```
+
+| In memory, 150,000 ops/s | 0.2.0 | `d212068c` | Goal |
+|---|---|---|---|
+| **Saved write p99, ms** | 12.5, 4.55, 3.75 | **2.54, 1.60, 2.24** | 1.5: missed |
+| p50 | 1.85, 1.59, 1.42 | 0.86, 0.75, 0.87 | |
+| p99.9 | 46.7, 18.0, 12.6 | 5.11, 2.52, 13.7 | 5: missed twice |
+| Saved write to a shared block, p99 | 12.5, 4.42, 3.77 | 2.52, 1.51, 2.47 | 3: met |
+| Cold read, p99 | 6.95, 4.03, 3.42 | 1.57, 0.93, 1.41 | 2: met |
+| Migration pause, p99 | 11.7, 6.9, 6.2 | 12.2, 8.1, 11.1 | 20: met, but slower |
+| Generator lag, p99 | 0.86, 0.35, 0.10 | 0.26, 0.09, 0.14 | |
+| Cores of hosts and targets | 15.5, 15.8, 15.7 | 16.2, 16.1, 16.3 | 10.8: missed |
+| Steal, cores | 2.09, 0.56, 0.10 | 0.49, 0.05, 0.19 | |
+
+Because of steal, only the third pair is a valid comparison. A skeleton without locks, index or compaction had a p99 of
+1.15, 1.36 and 1.00 ms on 7.9 to 8.3 cores, in runs of 10 s.
+
+With `--host-count 256 --disks 10000 --set host.cache_size=64M --duration 30`, one run had a p99 of 3.06 ms at a steal of
+0.03, which meets the goal of 5 ms. At 300,000 ops/s, one run of commit `a4858ee4` had no backlog, and a p99 of 29 ms at
+a steal of 0.95, which misses the same goal.
+
+On the disk, the earlier commit `ecb3f242` and 0.2.0 ran alternately with `--warmup 20 --duration 40`. The disk's rate varied
+between 330 and 1,300 MB/s, which decides each run. The goal of a p99 of 2 ms is missed.
+
+| On the disk | 0.2.0, 75,000 ops/s | `ecb3f242` | 0.2.0, 150,000 ops/s | `ecb3f242` |
+|---|---|---|---|---|
+| Achieved ops/s | 74,685, 74,655 | 75,266, 74,249 | 136,902 | 119,440 |
+| Saved write p50, s | 0.102, 0.125 | 0.033, 0.015 | 9.7 | 9.6 |
+| **p99, s** | 9.9, 4.6 | **13.0, 2.8** | 49 | **58** |
+| p99 of all but the busiest 1% of disks, s | 1.37, 0.88 | 0.79, 0.79 | 17.4 | 16.6 |
+| p99 of the shared disk, s | 0.53, 0.44 | 0.36, 0.77 | 18.0 | 1.65 |
+| KB written for each operation | 8.3, 8.6 | 8.6, 9.4 | 4.7 | 4.6 |
+| Steal, cores | 1.05, 0.09 | 0.70, 0.07 | 1.34 | 1.41 |
