@@ -85,6 +85,11 @@ Requests were therefore counted in the job itself: `bench/run-fleet --scale 2 --
 The chosen row saves a quarter of the requests, at 22.1 us of the targets' time for each operation instead of 22.0. The young generation has its former size again: the larger one saves 0.15 KB for each
 operation, but costs requests, footprint, and copies in small stores.
 
+## A sixteenth is too little once compaction falls behind
+
+Those runs counted requests, but not how many of them follow each other. Each filled segment takes a read of its summary, its rounds, and a write of its summary, in series. So a sixteenth halved the throughput wherever
+compaction's latency is the limit ([K1470](bugs/K1470-longer-backlog-on-a-throttled-drive.md)). The selected part now grows with the rounds, from a sixteenth to all.
+
 ## Gradual rounds
 
 A round had up to 12 requests and 48 blocks, and 32 requests and 2 MiB once no slack was left. It now grows from 4 requests and 24 blocks to those limits, and so settles at the lowest size that keeps up.

@@ -130,12 +130,13 @@ class LargeGenerationTest : public GenerationTest {
   LargeGenerationTest() : GenerationTest(block_count * block_size) {}
 
   // Two thirds of the writes go to hot blocks, as in the main job.
-  void overwrite_with_skew(uint64_t written_count) {
-    for (uint64_t count = 0; count < written_count; count += 30) {
+  void overwrite_with_skew(uint64_t written_count, uint32_t record_size = 30) {
+    for (uint64_t count = 0; count < written_count; count += record_size) {
       std::set<BlockIndex> blocks;
-      while (blocks.size() < 30) {
+      while (blocks.size() < record_size) {
+        const bool is_hot = blocks.size() < record_size * 2 / 3;
         blocks.insert(
-            simulator.get_random().draw_index(blocks.size() < 20 ? 64 : versions_.size()));
+            simulator.get_random().draw_index(is_hot ? record_size / 30 * 64 : versions_.size()));
       }
       write_blocks(blocks);
     }
@@ -157,6 +158,22 @@ TEST_F(LargeGenerationTest, HalfFullStoreFillsOnlyLongDeadRuns) {
   EXPECT_GT(copied_count, block_count / 4);
   // With all dead runs it is 42%.
   EXPECT_LT(count_background_writes() - earlier_count, copied_count * 39 / 100);
+  expect_contents_across_power_loss();
+}
+
+// K1470: each filled segment takes several serial requests, which then bound the log's throughput.
+TEST_F(LargeGenerationTest, CompactionThatFallsBehindFillsAllDeadRuns) {
+  write_sequentially(block_count / 2);
+  overwrite_with_skew(block_count, 240);
+  const uint64_t earlier_count = get_counters().at("store.dead_runs_filled");
+  const uint64_t earlier_bytes = get_store().get_statistics().compaction_bytes;
+  overwrite_with_skew(block_count, 240);
+  const uint64_t filled_count = get_counters().at("store.dead_runs_filled") - earlier_count;
+  const uint64_t copied_count =
+      (get_store().get_statistics().compaction_bytes - earlier_bytes) / block_size;
+  ASSERT_GT(filled_count, 0U);
+  const auto layout = StoreLayout::make_for_size(block_count * block_size, 1);
+  EXPECT_GT(copied_count / filled_count, layout.segment_block_count / 3);
   expect_contents_across_power_loss();
 }
 

@@ -32,6 +32,12 @@ uint32_t CompactionPacer::get_request_count() const {
   return scale_limit(min_request_count, max_request_count);
 }
 
+// Long runs take fewer requests, but each segment adds a read and a write of its summary in series.
+uint32_t CompactionPacer::get_dead_block_count() const {
+  const double segment_block_count = context_.layout.segment_block_count;
+  return scale_limit(segment_block_count / 16, segment_block_count);
+}
+
 // A log write waits behind a round, so rounds settle at the lowest size that keeps up.
 uint32_t CompactionPacer::scale_limit(double min_value, double max_value) const {
   const double urgency = 1 - get_slack();

@@ -32,6 +32,8 @@ class CompactionPacer {
   // The limits of one round of reads, with their gaps, or of writes.
   uint32_t get_block_count() const;
   uint32_t get_request_count() const;
+  // The number of dead blocks to fill in one segment.
+  uint32_t get_dead_block_count() const;
   Task<> pause_after_io(TimePoint start_time) const;
 
   // Called after each slice of computation, which takes about 10 us.

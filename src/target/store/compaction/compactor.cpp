@@ -274,7 +274,7 @@ Task<> Compactor::replenish_dead_runs() {
         context_.segments.get_pin_count(segment) == 0) {
       const std::vector<Location> dead_locations = co_await finder_.find_dead_blocks(segment);
       destinations_.add_dead_runs(
-          segment, select_longest_runs(dead_locations, context_.layout.segment_block_count / 16));
+          segment, select_longest_runs(dead_locations, pacer_.get_dead_block_count()));
     }
   }
   if (destinations_.count_queued_blocks() > destinations_.count_writable_blocks()) {
