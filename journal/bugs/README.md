@@ -438,6 +438,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1152](K1152-mask-fetch-waits-for-a-direct-slot.md): Pipelined requests deadlocked a shard's direct operations
 - [K1176](K1176-force-undoes-a-growth.md): After `force` had undone a growth, the next growth exposed its writes
 - [K1100](K1100-large-pages-zero-neighboring-buffers.md): With pages above 4 KiB, a shrinking cache could zero dirty buffers
+- [K965](K965-move-waits-for-its-own-client.md): A move deadlocked with a client whose opener had exited
 - [K966](K966-bitmap-query-deadlocks-a-deletion.md): An abandoned bitmap query deadlocked `snapshot delete` and `disk rename`
 - [K1006](K1006-merge-drops-a-reservation.md): A snapshot's deletion dropped a `NO_HOLE` reservation
 - [K984](K984-deletions-exceed-the-host-memory.md): Concurrent snapshot deletions exceeded the host's memory

@@ -17,7 +17,7 @@ from slow_clusters import (
     start_command,
     start_with_shim,
 )
-from test_unbounded_waits import start_move
+from test_move_waits import start_move
 
 
 @expect_bug("K947")

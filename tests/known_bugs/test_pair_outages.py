@@ -21,7 +21,7 @@ from slow_clusters import (
     start_with_shim,
 )
 from test_pairs import get_targets
-from test_unbounded_waits import start_move
+from test_move_waits import start_move
 
 
 def kill_second_pair(cluster):

@@ -1,67 +1,23 @@
 """Requests and commands wait for something that they do not need, and nothing ends the wait."""
 
-import contextlib
 import signal
 import socket
 import subprocess
-import sys
 
 import nbd
 
 from attachments import attach_disks
 from clients import connect_handle, run_qemu_io
 from harness import MIB, wait_until
-from known_bug import (
-    BLOCK_SIZE,
-    expect_bug,
-    is_true_within,
-    report_bug_if,
-    start_saved_write,
-    wait_for_reply,
-)
+from known_bug import BLOCK_SIZE, expect_bug, is_true_within, report_bug_if
 from slow_clusters import (
-    COMMIT_DELAY_MS,
     LONG_TIMEOUTS,
     is_timed_out,
     repeat_on_new_clusters,
     set_pair_faults,
-    start_command,
     start_with_shim,
 )
-from test_monitoring import fetch_metrics, get_values
-
-OPENER_SOURCE = """
-import socket, sys
-socket.socket(fileno=int(sys.argv[1])).connect(sys.argv[2])
-print(flush=True)
-sys.stdin.read()
-"""
-
-
-@contextlib.contextmanager
-def start_move(cluster, host, disk, code_path):
-    """Starts a move to pair 1, and yields its process once `host` has reached `code_path` in it."""
-    with start_command("--config", cluster.config_path, "disk", "move", disk, "--pair", 1) as move:
-        wait_until(
-            lambda: get_values(fetch_metrics(host), "fencevol_code_path_total", f'"{code_path}"'),
-            f"{host.name} reaches {code_path}",
-        )
-        yield move
-
-
-def connect_through_exiting_process(host, disk):
-    """Returns a handle whose connection was opened by a process that has since exited."""
-    descriptor = socket.socket(socket.AF_UNIX).detach()
-    command = [sys.executable, "-c", OPENER_SOURCE, str(descriptor), host.socket_path]
-    with subprocess.Popen(
-        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=[descriptor]
-    ) as opener:
-        opener.stdout.readline()
-        handle = nbd.NBD()
-        handle.set_export_name(disk)
-        handle.connect_socket(descriptor)
-        handle.pwrite(bytes(BLOCK_SIZE), 0, nbd.CMD_FLAG_FUA)
-    return handle
+from test_move_waits import start_move
 
 
 def prepare_slow_move(cluster):
@@ -72,23 +28,6 @@ def prepare_slow_move(cluster):
     run_qemu_io(cluster.hosts[1], "large", "write -P 1 0 16M")
     attach_disks(cluster.hosts[1], "large")
     set_pair_faults(shim, 1, disk_bytes_per_second=MIB // 8)
-
-
-@expect_bug("K965")
-def test_disk_moves_with_a_connection_whose_opener_has_exited():
-    def run_attempt(cluster):
-        shim = start_with_shim(cluster, host_count=1, pair_count=2)
-        host = cluster.hosts[0]
-        cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
-        handle = connect_through_exiting_process(host, "vm")
-        set_pair_faults(shim, 1, disk_delay_ms=COMMIT_DELAY_MS // 5)
-        with start_move(cluster, host, "vm", "move.commit_started") as move:
-            # Each scrape removes the records of the processes that have exited.
-            is_true_within(lambda: fetch_metrics(host) and move.poll() is not None, timeout=3)
-            is_answered = wait_for_reply(handle, start_saved_write(handle), timeout=3)
-        report_bug_if(not is_answered, "the client's write waits for the end of the move")
-
-    repeat_on_new_clusters(run_attempt)
 
 
 @expect_bug("K967")

@@ -552,6 +552,13 @@ void ClientRegistry::add_moved_client(const ProcessIdentity& client, const DiskI
                                       WriterState writer, std::optional<OpenHistory> history) {
   records_[{client, disk.id}] = {history ? ClientState::suspended : ClientState::stale,
                                  compute_name_checksum(disk.name), history, writer};
+  records_.at({client, disk.id}).is_moving = true;
+}
+
+void ClientRegistry::finish_move(uint64_t disk_id) {
+  for (auto& [key, record] : records_) {
+    record.is_moving = record.is_moving && key.second != disk_id;
+  }
 }
 
 void ClientRegistry::forbid_resume(const ProcessIdentity& client, uint64_t disk_id) {
@@ -699,7 +706,7 @@ void ClientRegistry::remove_exited_clients() {
   std::optional<ProcessIdentity> live_client;
   for (auto record = records_.begin(); record != records_.end();) {
     const ProcessIdentity client = record->first.first;
-    if (record->second.handle_count > 0 || client == live_client) {
+    if (record->second.handle_count > 0 || record->second.is_moving || client == live_client) {
       ++record;
     } else if (context_.runtime.is_process_alive(client)) {
       live_client = client;

@@ -125,9 +125,12 @@ class ClientRegistry {
                      std::optional<OpenHistory> history, bool is_flushed = false);
 
   // For a client whose disk has moved here, and whose writes are committed. It is suspended as by a
-  // clean stop at `history`, or else stale.
+  // clean stop at `history`, or else stale. Its connection can outlive its process, so the record
+  // stays until finish_move().
   void add_moved_client(const ProcessIdentity& client, const DiskInfo& disk, WriterState writer,
                         std::optional<OpenHistory> history);
+  // Follows the reopens of all clients that add_moved_client() has added for the disk.
+  void finish_move(uint64_t disk_id);
 
   // Makes the client stale where a clean stop would suspend it.
   void forbid_resume(const ProcessIdentity& client, uint64_t disk_id);
@@ -176,6 +179,7 @@ class ClientRegistry {
     size_t flushed_handle_count = 0;
     bool may_resume = true;
     bool awaits_reopen = false;
+    bool is_moving = false;
     bool is_detached = false;                     // It outlasts every change of `state`.
     std::optional<OpenHistory> accepted_history;  // The last one of apply_open_history().
   };

@@ -96,6 +96,7 @@ void ClientTransfer::prepare_records(uint64_t disk_id) {
 }
 
 void ClientTransfer::transfer_records(uint64_t disk_id, std::optional<OpenHistory> history) {
+  destination_disk_id_ = disk_id;
   for (const ClientConnection* connection : connections_) {
     if (const DiskSession& session = connection->get_session(); !session.has_attachment()) {
       destination_->get_registry().add_moved_client(
@@ -120,6 +121,7 @@ void ClientTransfer::start_reopen() {
 }
 
 void ClientTransfer::resume_clients() {
+  destination_->get_registry().finish_move(destination_disk_id_);
   for (const AttachmentKey& key : std::exchange(keys_, {})) {
     source_->get_attachments().set_moving(key, false);
     destination_->get_attachments().set_moving(key, false);

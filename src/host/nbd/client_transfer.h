@@ -42,6 +42,7 @@ class ClientTransfer {
   // These two are empty unless the clients are paused.
   std::vector<ClientConnection*> connections_;
   std::vector<AttachmentKey> keys_;
+  uint64_t destination_disk_id_ = 0;  // Zero before transfer_records().
 };
 
 }  // namespace fencevol::nbd

@@ -154,6 +154,11 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
   }
 
   const bool is_reopen = registry_.find_writer_state(*client_, disk->id) != nullptr;
+  // A new open waits for the end of the move, which waits for this reopen.
+  if (has_inherited_arguments_ && !is_reopen) {
+    co_return make_error(ErrorCode::stale, "process {} has no record for the moved disk '{}'",
+                         client_->pid, name);
+  }
   auto handle = co_await await_callback<Result<std::unique_ptr<DiskHandle>>>([&](auto done) {
     const auto is_client_closed = [this] { return is_client_closed_(); };
     if (is_reopen) {
