@@ -81,6 +81,7 @@ struct TargetTimers {
   // Whose opening has postponed the replacement, since a resync last made progress.
   std::optional<Incarnation> postponing_process;
   ConditionTimer slowness;
+  ConditionTimer starvation;
   ConditionTimer recovery;  // From TargetEntry::slow_part.
   TimePoint recovery_time;  // When that was last cleared.
   uint64_t relapse_count = 0;

@@ -18,6 +18,8 @@ constexpr int max_queueing_divisor = 100;
 constexpr int first_recovery_timeout_count = 15;
 constexpr int first_read_recovery_timeout_count = 2;  // A store probes its reads every second.
 constexpr int max_recovery_timeout_count = 480;
+// In multiples of stall_timeout: 30 s. A shorter starvation is an overload, which excludes nobody.
+constexpr int starvation_timeout_count = 2;
 
 struct Verdict {
   SlowPart part{};
@@ -45,7 +47,8 @@ class SlowTargetRules {
           std::min(peer_timers_.min_monitor_round_trip, peer_.find_heartbeat()->monitor_round_trip);
     }
     const bool is_marked = round_.view.get_target(id_).slow_part != SlowPart::none;
-    const std::optional<Verdict> verdict = find_verdict(is_marked);
+    const std::optional<Verdict> starvation = update_starvation(is_marked);
+    const std::optional<Verdict> verdict = starvation ? starvation : find_verdict(is_marked);
     const Duration slow_duration = timers_.slowness.update(
         !is_marked && verdict && round_.view.is_fully_in_sync(id_) && is_peer_healthy(), now);
     const Duration fast_duration = timers_.recovery.update(is_marked && !verdict, now);
@@ -92,14 +95,42 @@ class SlowTargetRules {
   }
 
   // A marked target stays so at half of the thresholds.
+  bool exceeds_thresholds(Duration latency, int divisor, Duration peer_latency,
+                          bool is_marked) const {
+    const int factor = is_marked ? 2 : 1;
+    return factor * latency >= timeout_ / divisor &&
+           factor * latency / min_latency_ratio >= peer_latency;
+  }
+
+  // A starved target's heartbeats are often not recent, so its last one counts. The scheduling
+  // delay is a maximum that names the slow end, and the round trip shows that the delay persists.
+  std::optional<Verdict> update_starvation(bool is_marked) {
+    const Duration stall_timeout = round_.settings.stall_timeout;
+    Duration delay{};
+    if (target_.heartbeat != nullptr && target_.presence.silence < stall_timeout &&
+        !target_.presence.is_disconnected && peer_.is_recent) {
+      delay = std::min(target_.heartbeat->scheduling_delay,
+                       target_.find_heartbeat()->monitor_round_trip);
+    }
+    const Duration peer_delay = peer_.is_recent ? peer_.heartbeat->scheduling_delay : Duration{};
+    const bool is_starved =
+        exceeds_thresholds(delay, slow_round_trip_divisor, peer_delay, is_marked);
+    const Duration duration = timers_.starvation.update(is_starved, round_.evidence.now);
+    if (!is_starved || (!is_marked && duration < starvation_timeout_count * stall_timeout)) {
+      return std::nullopt;
+    }
+    // Release 0.3.0 knows no other part for a late answer.
+    return Verdict{SlowPart::link,
+                   fmt::format("link: its threads wait {} ms for a processor, and its peer's {} us",
+                               delay / 1ms, peer_delay / 1us)};
+  }
+
   std::optional<Verdict> find_verdict(bool is_marked) const {
     if (!target_.is_recent || !peer_.is_recent) {
       return std::nullopt;
     }
-    const int factor = is_marked ? 2 : 1;
     const auto is_far_worse = [&](Duration latency, int divisor, Duration peer_latency) {
-      return factor * latency >= timeout_ / divisor &&
-             factor * latency / min_latency_ratio >= peer_latency;
+      return exceeds_thresholds(latency, divisor, peer_latency, is_marked);
     };
     const TargetHeartbeat& own = *target_.find_heartbeat();
     const TargetHeartbeat& other = *peer_.find_heartbeat();

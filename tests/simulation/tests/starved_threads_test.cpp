@@ -1,6 +1,5 @@
 // A node lacks processor time: its threads run late, and then not at all for longer than a timeout.
 #include "base/counters.h"
-#include "known_bugs/known_bug.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -73,8 +72,28 @@ TEST_F(StarvedThreads, ThatNeverRecoverGetTheirTargetExcluded) {
   for (const Duration end = simulator.get_time() + 60s; simulator.get_time() < end;) {
     delay_node(get_target(0));
   }
-  expect_bug("K1461", get_view().is_fully_in_sync(TargetId{0}),
-             "a target that has run for 2% of the last 60 s is in sync");
+  EXPECT_EQ(get_view().get_target(TargetId{0}).slow_part, SlowPart::link);
+  expect_exclusion_within({});
+  simulator.run_for(40s);
+  EXPECT_TRUE(get_view().is_fully_in_sync(TargetId{0}));
+}
+
+TEST_F(StarvedThreads, OfBothTargetsExcludeNobody) {
+  for (const Duration end = simulator.get_time() + 60s; simulator.get_time() < end;) {
+    get_target(1).process->pause_process();
+    simulator.run_for(100ms);
+    get_target(1).process->resume_process();
+    delay_node(get_target(0));
+  }
+  expect_no_exclusion();
+}
+
+TEST_F(StarvedThreads, WithSinglePausesExcludeNobody) {
+  for (int round = 0; round < 20; ++round) {
+    pause_node(get_target(0), 250ms);
+    simulator.run_for(3s);
+  }
+  expect_no_exclusion();
 }
 
 TEST_F(StarvedThreads, OfOneHostFenceNobody) {
