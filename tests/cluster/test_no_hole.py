@@ -9,6 +9,7 @@ import pytest
 
 from clients import assert_same_bytes, open_disk, read_range, run_qemu_io
 from harness import GIB, KIB, MIB, run_command
+from store_damage import corrupt_blocks
 
 RESERVED_SIZE = 16 * MIB
 
@@ -88,3 +89,18 @@ def test_snapshot_deletion_keeps_a_reservation(cluster):
         fill_stores(cluster)
         handle.pwrite(b"n" * RESERVED_SIZE, 0, nbd.CMD_FLAG_FUA)
         assert_same_bytes(handle.pread(RESERVED_SIZE, 0), b"n" * RESERVED_SIZE)
+
+
+# K982.
+def test_zeroing_overwrites_a_corrupt_block(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["target.cache_size=0"])
+    disk = cluster.create_disk()
+    run_qemu_io(cluster.hosts[0], disk, "write -P 7 0 4k", "flush", "write -P 1 1M 1M")
+    cluster.hosts[0].stop_process()
+    corrupt_blocks(cluster.targets, lambda block: block == b"\7" * 4 * KIB)
+    with open_disk(cluster.hosts[1], disk) as handle:
+        with pytest.raises(nbd.Error, match="Input/output error"):
+            handle.pread(4 * KIB, 0)
+        handle.zero(MIB, 0, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA)
+        assert_same_bytes(read_range(handle, 0, MIB), bytes(MIB))

@@ -3,36 +3,15 @@
 import os
 import shutil
 
-import nbd
 import pytest
 
-from clients import connect_handle, run_qemu_io
 from harness import MIB, run_command
-from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
+from known_bug import expect_bug, report_bug_if
 from loop_device import attach_loop_device
 from slow_clusters import LONG_TIMEOUTS
-from store_damage import corrupt_blocks
 from store_files import create_sparse_file
 from test_rolling_upgrade import NEXT_FENCEVOL
 from test_second_starts import Vm
-
-
-@expect_bug("K982")
-def test_zeroing_overwrites_a_corrupt_block(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(settings=[*LONG_TIMEOUTS, "target.cache_size=0"])
-    disk = cluster.create_disk()
-    run_qemu_io(cluster.hosts[0], disk, "write -P 7 0 4k", "flush", "write -P 1 1M 1M")
-    cluster.hosts[0].stop_process()
-    corrupt_blocks(cluster.targets, lambda block: block == b"\7" * BLOCK_SIZE)
-    handle = connect_handle(cluster.hosts[1], disk)
-    with pytest.raises(nbd.Error, match="Input/output error"):
-        handle.pread(BLOCK_SIZE, 0)
-    try:
-        handle.zero(MIB, 0, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FUA)
-    except nbd.Error as error:
-        report_bug_if(error.errno == "EIO", "the target has read the block that it overwrites")
-        raise
 
 
 @pytest.fixture

@@ -73,16 +73,14 @@ void ShardClient::take_write_credit(WriteOperation write) {
     load_last_block(std::move(write));
     return;
   }
-  credit_.acquire_credit(block_count,
-                         [this, block_count, write = std::move(write)](bool is_taken) mutable {
-                           if (is_taken) {
-                             load_last_block(std::move(write));
-                           } else {
-                             increment_counter<"volume.write_through">();
-                             budget_.release(block_count);
-                             write_direct(std::move(write));
-                           }
-                         });
+  credit_.acquire_credit(block_count, [this, write = std::move(write)](bool is_taken) mutable {
+    if (is_taken) {
+      load_last_block(std::move(write));
+    } else {
+      increment_counter<"volume.write_through">();
+      write_direct(std::move(write));
+    }
+  });
 }
 
 // Consecutive misaligned writes share a block, so each waits for the pin of its predecessor. It
@@ -126,7 +124,7 @@ void ShardClient::lock_for_write(WriteOperation write) {
       cancel_reservation(write.blocks.mask.count_blocks());
       write.done(result.status);
     } else if (result.is_direct) {
-      cancel_reservation(write.blocks.mask.count_blocks());
+      credit_.release_credit(write.blocks.mask.count_blocks());
       write_direct(std::move(write));
     } else {
       write_pinned(std::move(write), {result.read_id, carried});
@@ -181,10 +179,13 @@ void ShardClient::copy_to_cache(const WriteOperation& write) {
   pipeline_.record_write(*write.group, write.blocks.mask.count_blocks());
 }
 
+// The request has a copy of the data, so the write keeps its dirty budget until the reply.
 void ShardClient::write_direct(WriteOperation write) {
   direct_.submit_operation(
       write.blocks.extent, write.range, DirectWrite{{write.data, write.data + write.range.length}},
-      [done = std::move(write.done)](const Result<DirectResult>& result) mutable {
+      [this, block_count = write.blocks.mask.count_blocks(),
+       done = std::move(write.done)](const Result<DirectResult>& result) mutable {
+        budget_.release(block_count);
         done(result.map([](const DirectResult&) {}));
       });
 }

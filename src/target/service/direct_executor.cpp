@@ -11,6 +11,10 @@
 namespace fencevol {
 namespace {
 
+// A reservation has no payload that its host is charged for, and takes up to 32 KiB of image
+// entries until it commits.
+constexpr size_t max_uncommitted_reservation_count = 64;
+
 // Returns the operation's result, and the bytes to write in place of `current`, if any.
 std::pair<uint64_t, Bytes> evaluate_atomic(const AtomicOperation& operation, ByteView current) {
   using Outcome = std::pair<uint64_t, Bytes>;
@@ -201,10 +205,12 @@ void DirectExecutor::on_commit() {
       }
     }
     space_.commit_blocks(batch.allocated_blocks);
+    uncommitted_reservation_count_ -= batch.reservation ? 1 : 0;
     for (const auto& [address, value] : batch.replies) {
       send_reply(address, DirectResult{value, {}});
     }
   }
+  retry_waiting_reservations();
 }
 
 BlockMask DirectExecutor::get_uncommitted_blocks(ExtentIndex extent) const {
@@ -267,6 +273,9 @@ bool DirectExecutor::execute_write(const OperationPointer& operation) {
   }
   const BlockSet blocks{operation->request.extent, operation->request.range.get_blocks()};
   const bool is_reservation = std::holds_alternative<DirectReserve>(operation->request.operation);
+  if (is_reservation && !try_admit_reservation(operation)) {
+    return false;
+  }
   if (is_reservation ||
       open_batch_.images.size() + blocks.mask.count_blocks() > max_record_block_count) {
     append_batch();
@@ -297,10 +306,9 @@ bool DirectExecutor::execute_write(const OperationPointer& operation) {
 // Returns true if every block that the operation reads has an image, or failed to load.
 bool DirectExecutor::load_partial_blocks(const OperationPointer& operation) {
   const DirectRequest& request = operation->request;
-  const BlockMask needed = std::holds_alternative<DirectWrite>(request.operation) ||
-                                   std::holds_alternative<WriteIfAbsent>(request.operation)
-                               ? request.range.get_partial_blocks()
-                               : request.range.get_blocks();
+  const BlockMask needed = std::holds_alternative<AtomicOperation>(request.operation)
+                               ? request.range.get_blocks()
+                               : request.range.get_partial_blocks();
   BlockMask missing;
   needed.for_each_block([&](uint32_t offset) {
     if (find_newest_image(*operation, offset) == nullptr) {
@@ -360,6 +368,34 @@ void DirectExecutor::apply_write(Operation& operation) {
   reply_after_commit(operation.address, result);
 }
 
+bool DirectExecutor::try_admit_reservation(const OperationPointer& operation) {
+  if (uncommitted_reservation_count_ < max_uncommitted_reservation_count &&
+      (operation->was_dequeued || waiting_reservations_.empty())) {
+    return true;
+  }
+  increment_counter<"shard.reservation_waited">();
+  operation->is_waiting = true;
+  waiting_reservations_.insert(
+      operation->was_dequeued ? waiting_reservations_.begin() : waiting_reservations_.end(),
+      operation);
+  return false;
+}
+
+void DirectExecutor::retry_waiting_reservations() {
+  size_t count = uncommitted_reservation_count_;
+  for (; count < max_uncommitted_reservation_count && !waiting_reservations_.empty();
+       waiting_reservations_.pop_front()) {
+    if (const OperationPointer operation = waiting_reservations_.front().lock()) {
+      ++count;
+      operation->is_waiting = false;
+      operation->was_dequeued = true;
+      locks_.retry_extent(operation->request.extent);
+      // A reservation that fails, or is cancelled, leads to no commit.
+      batch_timer_->start_unless_pending(0ns);
+    }
+  }
+}
+
 // The open batch has no other operation.
 void DirectExecutor::append_reservation(const Operation& operation, const BlockSet& blocks) {
   FENCEVOL_CHECK(!is_paused_, "extent={}", blocks.extent);
@@ -368,6 +404,7 @@ void DirectExecutor::append_reservation(const Operation& operation, const BlockS
     open_batch_.images[blocks.get_block(offset)] = zeros;
     set_newest_image(blocks.extent, offset, zeros);
   });
+  ++uncommitted_reservation_count_;
   open_batch_.reservation = ReserveBlocks{blocks};
   open_batch_.requests.push_back({operation.id, 0});
   reply_after_commit(operation.address, 0);

@@ -73,6 +73,7 @@ class DirectExecutor {
     std::optional<Error> load_error;
     bool is_waiting = false;
     bool is_store_full = false;
+    bool was_dequeued = false;  // From `waiting_reservations_`.
   };
   using OperationPointer = std::shared_ptr<Operation>;
 
@@ -93,6 +94,9 @@ class DirectExecutor {
   bool load_partial_blocks(const OperationPointer& operation);
   uint64_t count_new_blocks(const BlockSet& blocks) const;
   void apply_write(Operation& operation);
+  // Returns false if the reservation waits for the commit of earlier ones.
+  bool try_admit_reservation(const OperationPointer& operation);
+  void retry_waiting_reservations();
   void append_reservation(const Operation& operation, const BlockSet& blocks);
   void set_newest_image(ExtentIndex extent, uint32_t offset, ImagePointer image);
   const ImagePair* find_images(ExtentIndex extent, uint32_t offset) const;
@@ -111,6 +115,8 @@ class DirectExecutor {
   std::map<ExtentIndex, BlockMask> reclaimed_writes_;  // Until the first commit of the shard epoch.
   Batch open_batch_;
   std::deque<Batch> uncommitted_batches_;
+  size_t uncommitted_reservation_count_ = 0;
+  std::deque<std::weak_ptr<Operation>> waiting_reservations_;  // A cancelled one has expired.
   std::unique_ptr<Timer> batch_timer_;
 };
 

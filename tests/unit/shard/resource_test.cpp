@@ -98,5 +98,71 @@ TEST_F(Resources, AHostReclaimsMoreAdvisoryLocksThanFitIntoOneMessage) {
   }
 }
 
+class Reservations : public ShardFixture {
+ protected:
+  static constexpr uint32_t count_per_host = 300;
+
+  // Each host reserves `count_per_host` extents of its own.
+  void start_reservations() {
+    for (uint32_t index = 0; index < host_count * count_per_host; ++index) {
+      hosts[index % host_count].volume->execute_direct(
+          {data_shard, index}, {0, extent_size}, DirectReserve{},
+          [this](const Result<Bytes>& result) { ++(result ? success_count : failure_count); });
+    }
+  }
+
+  uint32_t success_count = 0;
+  uint32_t failure_count = 0;
+};
+
+// K982.
+TEST_F(Reservations, ReadNoBlockAndAreBoundedForAllHostsTogether) {
+  start_cluster();
+  get_data_log().hold_commits(true);
+  start_reservations();
+  simulator.run_for(1s);
+  EXPECT_EQ(get_data_log().count_uncommitted_records(), 64);
+  get_data_log().hold_commits(false);
+  EXPECT_TRUE(simulator.run_until([&] { return success_count == host_count * count_per_host; }));
+  EXPECT_EQ(get_data_log().read_count, 0);
+}
+
+TEST_F(Reservations, ThatWaitAreAnsweredAfterOthersFailOrAreCancelled) {
+  start_cluster();
+  get_data_log().capacity = 100 * blocks_per_extent;
+  get_data_log().hold_commits(true);
+  start_reservations();
+  simulator.run_for(1s);
+  set_host_state(0, HostState::fencing);
+  get_data_log().hold_commits(false);
+  EXPECT_TRUE(simulator.run_until(
+      [&] { return success_count + failure_count == (host_count - 1) * count_per_host; }));
+  EXPECT_GT(failure_count, count_per_host);
+}
+
+// K1530. The zeroing of a clone writes such blocks, for which no request buffer is charged.
+TEST_F(Resources, WritesWithoutCreditAreBoundedByTheDirtyLimit) {
+  constexpr uint32_t extent_count = 64;
+  constexpr uint64_t dirty_limit = 8 * mebibyte;
+  start_cluster({.dirty_limit = dirty_limit});
+  for (BlockIndex block = 0; block < extent_count * blocks_per_extent; ++block) {
+    get_data_log().get_blocks()[block] = {};
+  }
+  get_data_log().capacity = extent_count * blocks_per_extent;
+  get_data_log().request_quota(get_data_log().capacity);
+  get_data_log().hold_commits(true);
+  const Bytes zeros(extent_size);
+  uint32_t success_count = 0;
+  for (uint32_t index = 0; index < extent_count; ++index) {
+    hosts[0].volume->write(*hosts[0].group, {data_shard, index}, 0, zeros,
+                           [&](const Status& status) { success_count += status ? 1 : 0; });
+  }
+  simulator.run_for(2s);
+  EXPECT_GT(get_data_log().count_uncommitted_bytes(), 0);
+  EXPECT_LE(get_data_log().count_uncommitted_bytes(), dirty_limit);
+  get_data_log().hold_commits(false);
+  EXPECT_TRUE(simulator.run_until([&] { return success_count == extent_count; }));
+}
+
 }  // namespace
 }  // namespace fencevol
