@@ -23,6 +23,14 @@ Task<Status> fail_once_closed(EventLoop& loop, Function<bool()>& is_closed) {
   co_return make_error(ErrorCode::connection_closed, "the connection closed during the open");
 }
 
+Callback<> make_single_call(std::shared_ptr<Callback<>> callback) {
+  return [callback = std::move(callback)] {
+    if (*callback) {
+      std::exchange(*callback, nullptr)();
+    }
+  };
+}
+
 Callback<> combine_callbacks(std::vector<Callback<>> callbacks) {
   return [callbacks = std::move(callbacks)]() mutable {
     for (Callback<>& callback : callbacks) {
@@ -140,13 +148,11 @@ void OpenDiskTable::Reference::commit_writes(Callback<> done) {
 
 // The last release destroys the write group with its flush callbacks, so a release completes too.
 void OpenDiskTable::commit_client_writes(OpenDisk& disk, Client& client, Callback<> done) {
-  const auto finish_once = [done = std::make_shared<Callback<>>(std::move(done))] {
-    if (*done) {
-      std::exchange(*done, nullptr)();
-    }
-  };
-  client.release_waiters.emplace_back(finish_once);
-  io_.flush(disk.write_state, finish_once);
+  while (!client.commit_waiters.empty() && !*client.commit_waiters.front()) {
+    client.commit_waiters.pop_front();
+  }
+  client.commit_waiters.push_back(std::make_shared<Callback<>>(std::move(done)));
+  io_.flush(disk.write_state, make_single_call(client.commit_waiters.back()));
 }
 
 void OpenDiskTable::Reference::start_lock_release() {
@@ -159,6 +165,7 @@ void OpenDiskTable::Reference::start_lock_release() {
 // The lock's release is sent before the probe answers, so a try-lock after a probe finds it gone.
 void OpenDiskTable::Reference::release() {
   std::vector<Callback<>> waiters = std::move(client_->release_waiters);
+  std::ranges::transform(client_->commit_waiters, std::back_inserter(waiters), make_single_call);
   std::ranges::move(client_->probe_waiters, std::back_inserter(waiters));
   remove_client();
   for (Callback<>& waiter : waiters) {

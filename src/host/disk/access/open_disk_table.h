@@ -21,7 +21,8 @@ class OpenDiskTable {
     bool is_releasing_locks = false;       // Nothing else remains of its close.
     std::vector<Callback<>> release_waiters;
     std::vector<Callback<>> probe_waiters;
-    std::vector<Callback<>> modification_waiters;  // Until the next scan.
+    std::list<std::shared_ptr<Callback<>>> commit_waiters;  // A callback is null once it has run.
+    std::vector<Callback<>> modification_waiters;           // Until the next scan.
   };
 
   struct OpenDisk {
