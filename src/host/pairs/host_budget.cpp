@@ -29,9 +29,10 @@ std::vector<uint64_t> divide_limit(uint64_t total, std::span<const BudgetDemand>
   }
   const uint64_t remainder = total - std::min(total, assign_shares(max_share));
   const uint64_t growing_count = std::ranges::count_if(demands, &BudgetDemand::may_grow);
+  const uint64_t min_share = total / std::max<uint64_t>(guaranteed_share_divisor, shares.size());
   for (size_t index = 0; index < shares.size(); ++index) {
     shares[index] += demands[index].may_grow ? remainder / growing_count : 0;
-    shares[index] = std::max(shares[index], total / guaranteed_share_divisor);
+    shares[index] = std::max(shares[index], min_share);
   }
   return shares;
 }

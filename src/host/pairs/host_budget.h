@@ -15,8 +15,8 @@ struct BudgetDemand {
 };
 
 // Returns the share of `total` for each demand. The division is max-min fair, and leaves each pair
-// that may grow some headroom. Every share is at least 1/64 of `total`, even if their sum is then
-// larger than `total`.
+// that may grow some headroom. Every share is at least 1/64 of `total`, or an equal part of it
+// for over 64 demands. Unless usage is pinned, only unused shares make their sum exceed `total`.
 std::vector<uint64_t> divide_limit(uint64_t total, std::span<const BudgetDemand> demands);
 
 // Sets the limits of each of `pairs` that has an epoch. Call it periodically.

@@ -40,5 +40,13 @@ TEST(HostBudget, UnreachablePairKeepsOnlyWhatIsPinnedOrFair) {
   EXPECT_EQ(divide_total({{7000, 7000, false}, {total}}), (Shares{7000, total / 64}));
 }
 
+// K984.
+TEST(HostBudget, SharesOfManyBusyPairsDoNotExceedTheTotal) {
+  for (const size_t pair_count : {64, 128, 200}) {
+    const std::vector<BudgetDemand> demands(pair_count, {total});
+    EXPECT_EQ(divide_limit(total, demands), Shares(pair_count, total / pair_count));
+  }
+}
+
 }  // namespace
 }  // namespace fencevol
