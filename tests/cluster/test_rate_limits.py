@@ -102,3 +102,16 @@ def test_host_stops_beside_a_throttled_request_and_keeps_the_limit(cluster):
     assert cluster.list_events("fencing") == []
     with open_disk(cluster.hosts[0], disk) as reader:
         assert read_range(reader, 0, 8 * MIB) == b"\x01" * 8 * MIB
+
+
+# K1014.
+def test_debt_outlasts_the_last_connection(shared_cluster, disk):
+    host = shared_cluster.hosts[1]
+    shared_cluster.run_cli("disk", "set", disk, "--bandwidth-limit", "64K")
+    with open_disk(host, disk) as handle:
+        handle.pwrite(b"\x01" * 32 * MIB, 0)  # It leaves a debt of eight minutes.
+    with open_disk(host, disk) as handle:
+        cookie = handle.aio_pread(nbd.Buffer(4 * KIB), 0)
+        assert not any(is_answered(handle, cookie) for _ in range(10))
+        shared_cluster.run_cli("disk", "set", disk, "--bandwidth-limit", 0)
+        wait_until(lambda: is_answered(handle, cookie), "the read is admitted")

@@ -16,7 +16,6 @@ from known_bug import (
     is_true_within,
     report_bug_if,
     start_saved_write,
-    wait_for_reply,
 )
 from slow_clusters import LONG_TIMEOUTS, repeat_on_new_clusters, set_pair_faults, start_with_shim
 
@@ -88,19 +87,6 @@ def test_unread_bitmap_replies_do_not_exceed_the_memory_of_a_host(unstarted_clus
     host.resume_process()
     is_exceeded = is_true_within(lambda: host.read_memory_size() > max_size, timeout=100)
     report_bug_if(is_exceeded, f"the host has memory_size={host.read_memory_size()}")
-
-
-@expect_bug("K1014")
-def test_rate_limit_applies_to_a_client_that_reconnects(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
-    host, disk = cluster.hosts[0], cluster.create_disk()
-    cluster.run_cli("disk", "set", disk, "--bandwidth-limit", "64K")
-    for _ in range(3):
-        with open_disk(host, disk) as handle:
-            if not wait_for_reply(handle, start_saved_write(handle, 0, 8 * MIB), timeout=30):
-                return
-    report_bug_if(True, "24 MiB were written within 90 s, at a limit of 64 KiB/s")
 
 
 @expect_bug("K985")

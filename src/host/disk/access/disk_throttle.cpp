@@ -65,6 +65,11 @@ bool DiskThrottle::try_admit_request(Client& client, uint64_t byte_count) {
   return false;
 }
 
+Duration DiskThrottle::get_repayment_time() {
+  add_credit();
+  return get_wait_time();
+}
+
 void DiskThrottle::add_credit() {
   const TimePoint now = loop_.get_time();
   const Duration elapsed_time = now - std::exchange(credit_time_, now);
@@ -97,6 +102,20 @@ void DiskThrottle::start_timer() {
   if (!waiting_clients_.empty()) {
     timer_->start(std::max(get_wait_time(), min_wait_time));
   }
+}
+
+void RetainedThrottles::retain_throttle(uint64_t disk_id, std::unique_ptr<DiskThrottle> throttle) {
+  if (const Duration repayment_time = throttle->get_repayment_time(); repayment_time > 0ns) {
+    Entry& entry = entries_[disk_id];
+    entry.throttle = std::move(throttle);
+    entry.expiry_timer = loop_.create_timer([this, disk_id] { take_throttle(disk_id); });
+    entry.expiry_timer->start(repayment_time);
+  }
+}
+
+std::unique_ptr<DiskThrottle> RetainedThrottles::take_throttle(uint64_t disk_id) {
+  const auto entry = entries_.extract(disk_id);
+  return entry ? std::move(entry.mapped().throttle) : nullptr;
 }
 
 }  // namespace fencevol

@@ -7,6 +7,8 @@
 
 #include <boost/intrusive/list.hpp>
 
+#include <map>
+
 #include "host/disk/disk_limits.h"
 #include "runtime/loop/event_loop.h"
 
@@ -37,6 +39,8 @@ class DiskThrottle {
   void set_limits(DiskLimits limits);
   // If it returns false, the client's handler runs once a call for the same request will succeed.
   bool try_admit_request(Client& client, uint64_t byte_count);
+  // Until the debt of the admitted requests is repaid.
+  Duration get_repayment_time();
 
  private:
   // A token bucket whose credit may be negative.
@@ -65,6 +69,25 @@ class DiskThrottle {
   TimePoint credit_time_ = loop_.get_time();
   boost::intrusive::list<Client, boost::intrusive::constant_time_size<false>> waiting_clients_;
   std::unique_ptr<Timer> timer_;
+};
+
+// Keeps the throttle of a closed disk until its debt is repaid, so that a reconnect inherits it.
+class RetainedThrottles {
+ public:
+  explicit RetainedThrottles(EventLoop& loop) : loop_(loop) {}
+
+  void retain_throttle(uint64_t disk_id, std::unique_ptr<DiskThrottle> throttle);
+  // Returns null unless the disk was closed with a debt that remains.
+  std::unique_ptr<DiskThrottle> take_throttle(uint64_t disk_id);
+
+ private:
+  struct Entry {
+    std::unique_ptr<DiskThrottle> throttle;
+    std::unique_ptr<Timer> expiry_timer;
+  };
+
+  EventLoop& loop_;
+  std::map<uint64_t, Entry> entries_;
 };
 
 }  // namespace fencevol

@@ -405,11 +405,21 @@ void WriterPermit::flush_stale_writes() {
   });
 }
 
+WriterGate::~WriterGate() {
+  table_.gates_.erase(disk_id_);
+  if (throttle_) {
+    table_.retained_throttles_.retain_throttle(disk_id_, std::move(throttle_));
+  }
+}
+
 void WriterGate::apply_limits(const DiskHeader& header) {
   if (header.limits_revision <= limits_revision_) {
     return;
   }
   limits_revision_ = header.limits_revision;
+  if (!throttle_) {
+    throttle_ = table_.retained_throttles_.take_throttle(disk_id_);
+  }
   if (!throttle_ && header.limits != DiskLimits{}) {
     throttle_ = std::make_unique<DiskThrottle>(table_.loop_);
   }

@@ -71,6 +71,7 @@ class WriterTable {
   ClientSummaryStore& summaries_;
   const uint64_t checksum_key_ = loop_.get_random() | 1;
   std::map<uint64_t, std::weak_ptr<WriterGate>> gates_;
+  RetainedThrottles retained_throttles_{loop_};
   std::map<uint64_t, std::vector<Callback<>>> announcement_waiters_;  // By disk id.
   std::unique_ptr<Timer> announcement_timer_ =
       loop_.create_timer([this] { start_announcements(); });
@@ -237,7 +238,7 @@ class WriterGate {
   WriterGate(WriterTable& table, uint64_t disk_id) : table_(table), disk_id_(disk_id) {}
   WriterGate(const WriterGate&) = delete;
   WriterGate& operator=(const WriterGate&) = delete;
-  ~WriterGate() { table_.gates_.erase(disk_id_); }
+  ~WriterGate();
 
   // Ignores a record that is older than the known one.
   void apply_record(const DiskHeader& header);
