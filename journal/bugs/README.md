@@ -538,3 +538,9 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1462](K1462-drain-ends-before-a-late-failover.md): The crash drain gave up before the failover of an overloaded target
 - [K1343](K1343-seed-fills-its-store.md): A seed of the simulator filled its store (open)
 - [K1470](K1470-longer-backlog-on-a-throttled-drive.md): A throttled drive has a longer backlog than in release 0.3.0 (open)
+- [K982](K982-zeroing-read-the-old-blocks.md): Zeroing with `NO_HOLE` read the old blocks
+- [K1530](K1530-direct-writes-had-no-budget.md): Direct writes copied their data without a budget
+- [K983](K983-successor-flushes-leaked-memory.md): A successor's flushes leaked memory on both hosts
+- [K1014](K1014-reconnect-escaped-the-rate-limit.md): A client escaped its rate limit by reconnecting
+- [K1262](K1262-core-dumps-contained-the-key.md): Core dumps contained the key
+- [K1240](K1240-old-key-was-invisible.md): Nothing showed that a node still accepted an old key

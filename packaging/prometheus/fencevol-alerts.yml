@@ -150,6 +150,13 @@ groups:
         annotations:
           summary: '{{ $labels.node }} runs release {{ $labels.release }}, and other nodes do not.'
 
+      - alert: FencevolKeyRotationUnfinished
+        expr: fencevol_node_keys > 1
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.node }} accepts two cluster keys. Give it only the new one, and restart it.'
+
       - alert: FencevolUpgradeNotFinalized
         expr: max by (cluster_id) (max_over_time(fencevol_cluster_upgrade_pending[5m])) > 0
         for: 7d

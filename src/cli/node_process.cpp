@@ -129,11 +129,12 @@ void configure_process(const std::string& node_name) {
 }
 
 // A node serves its clients even if it cannot serve its metrics.
-std::unique_ptr<MetricsServer> start_metrics_server(const NodeContext& context, Node& node) {
+std::unique_ptr<MetricsServer> start_metrics_server(const NodeContext& context, Node& node,
+                                                    size_t key_count) {
   if (!context.node.settings.has_metrics) {
     return nullptr;
   }
-  auto server = std::make_unique<MetricsServer>(context, node);
+  auto server = std::make_unique<MetricsServer>(context, node, key_count);
   const Status status =
       get_metrics_address(context.cluster, context.node).and_then([&](const std::string& address) {
         return server->listen(address).map(
@@ -199,8 +200,13 @@ Status run_until_stopped(const ClusterConfig& cluster, NodeReference node,
 
   log_info("starting as process {} on {}", ::getpid(), node.config->address);
   context.events.record_event("start", node.config->name, "release " + get_own_release().name);
+  if (runtime.get_key_count() > 1) {
+    context.events.record_event("second_key", node.config->name,
+                                "it accepts two cluster keys until its next start");
+  }
   running_node = start_node(node.role, context);
-  const std::unique_ptr<MetricsServer> metrics = start_metrics_server(context, *running_node);
+  const std::unique_ptr<MetricsServer> metrics =
+      start_metrics_server(context, *running_node, runtime.get_key_count());
   // The node listens by now. A node whose start has failed runs no callback.
   context.loop.post([] {
     if (const Status status = notify_readiness(); !status) {

@@ -125,6 +125,7 @@ class UringRuntime final : public SystemRuntime {
     if (!tls) {
       return forward_error(tls);
     }
+    key_count_ = *tls ? (*tls)->get_key_count() : 0;
     const Result<std::string> boot_id = read_boot_id();
     const Result<ProcessIdentity> identity = read_process_identity(::getpid());
     if (!boot_id || !identity) {
@@ -138,6 +139,8 @@ class UringRuntime final : public SystemRuntime {
       main_loop_ = &add_loop(std::move(reactor));
     });
   }
+
+  size_t get_key_count() const override { return key_count_; }
 
   ~UringRuntime() override {
     stop();
@@ -343,6 +346,7 @@ class UringRuntime final : public SystemRuntime {
   BootId boot_id_{};
   ArgumentReader argument_reader_;
   ProcessIdentity identity_;
+  size_t key_count_ = 0;
   FileTable files_;
   CpuPool cpus_;
   std::unique_ptr<Network> network_;

@@ -41,6 +41,9 @@ class SystemRuntime : public Runtime {
   // Makes run() return once each loop has finished its iteration. Thread-safe and permanent.
   virtual void stop() = 0;
 
+  // The number of keys that RuntimeOptions::key_file had at the runtime's creation.
+  virtual size_t get_key_count() const = 0;
+
   // Calls `on_signal` on the main loop after SIGTERM or SIGINT. For one runtime of a process.
   virtual void handle_termination_signals(Callback<> on_signal) = 0;
 

@@ -278,12 +278,13 @@ void add_role_metrics(MetricSet& metrics, const HostStatistics& host) {
 
 }  // namespace
 
-std::string format_metrics(const ClusterConfig& cluster, const NodeConfig& node,
+std::string format_metrics(const ClusterConfig& cluster, const NodeConfig& node, size_t key_count,
                            const NodeStatistics& statistics) {
   MetricSet metrics({{"cluster_id", format_cluster_id(cluster.cluster_id)}, {"node", node.name}});
   if (get_pair_count(cluster) > 1 && find_node(cluster, NodeRole::target, node.name)) {
     metrics.set_pair_label(find_node_pair(cluster, node.name));
   }
+  metrics.add_gauge("fencevol_node_keys", "Cluster keys that the process accepts.", key_count);
   const auto add_role = [&metrics](NodeRole role, const auto* values) {
     if (values != nullptr) {
       metrics.add_gauge("fencevol_node_info", "Always 1.", 1,

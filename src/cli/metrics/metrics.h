@@ -8,7 +8,7 @@
 namespace fencevol {
 
 // Returns the text exposition format.
-std::string format_metrics(const ClusterConfig& cluster, const NodeConfig& node,
+std::string format_metrics(const ClusterConfig& cluster, const NodeConfig& node, size_t key_count,
                            const NodeStatistics& statistics);
 
 }  // namespace fencevol

@@ -54,8 +54,11 @@ Result<std::string> get_metrics_address(const ClusterConfig& cluster, const Node
       });
 }
 
-MetricsServer::MetricsServer(const NodeContext& context, Node& node)
-    : context_(context), node_(node), server_(std::make_unique<BoundedHttpServer>()) {
+MetricsServer::MetricsServer(const NodeContext& context, Node& node, size_t key_count)
+    : context_(context),
+      node_(node),
+      key_count_(key_count),
+      server_(std::make_unique<BoundedHttpServer>()) {
   server_->new_task_queue = [] { return new InlineTaskQueue; };
   server_->set_socket_options(set_socket_options)
       .Get("/metrics", [this](const httplib::Request&, httplib::Response& response) {
@@ -110,7 +113,7 @@ void MetricsServer::answer_scrape(httplib::Response& response) {
     }
   }
   if (statistics) {
-    response.set_content(format_metrics(context_.cluster, context_.node, *statistics),
+    response.set_content(format_metrics(context_.cluster, context_.node, key_count_, *statistics),
                          "text/plain; version=0.0.4; charset=utf-8");
   } else {
     response.status = unavailable_status;

@@ -20,7 +20,7 @@ Result<std::string> get_metrics_address(const ClusterConfig& cluster, const Node
 // Destroy it after the node's loops have stopped, and before the node.
 class MetricsServer {
  public:
-  MetricsServer(const NodeContext& context, Node& node);
+  MetricsServer(const NodeContext& context, Node& node, size_t key_count);
   MetricsServer(const MetricsServer&) = delete;
   MetricsServer& operator=(const MetricsServer&) = delete;
   ~MetricsServer();
@@ -32,6 +32,7 @@ class MetricsServer {
 
   NodeContext context_;
   Node& node_;
+  const size_t key_count_;
   std::unique_ptr<httplib::Server> server_;
   std::thread thread_;
   std::atomic<bool> has_thread_ended_ = false;

@@ -2,12 +2,14 @@
 
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <openssl/ssl.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -24,6 +26,16 @@ constexpr size_t max_record_size = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t max_key_count = 2;
 constexpr size_t key_id_size = 8;
 constexpr std::array<uint8_t, 2> aes_128_gcm_sha256{0x13, 0x01};
+
+// OpenSSL copies the key to its heap, so no single mapping can be excluded. The filter is that of
+// the systemd units. Unlike PR_SET_DUMPABLE, it leaves /proc/PID and debuggers to the same user.
+void exclude_memory_from_core_dumps() {
+  constexpr std::string_view elf_headers_only = "0x10";
+  const FileDescriptor file(::open("/proc/self/coredump_filter", O_WRONLY | O_CLOEXEC));
+  if (::write(file.get(), elf_headers_only.data(), elf_headers_only.size()) < 0) {
+    ::prctl(PR_SET_DUMPABLE, 0);
+  }
+}
 
 std::string take_openssl_error() {
   const char* reason = ERR_reason_error_string(ERR_peek_error());
@@ -134,6 +146,7 @@ Status generate_key_file(const std::string& path) {
   if (::access(path.c_str(), F_OK) == 0) {
     return make_system_error("cannot create key file", path, EEXIST);
   }
+  exclude_memory_from_core_dumps();
   std::array<uint8_t, 32> key{};
   FENCEVOL_CHECK(RAND_priv_bytes(key.data(), key.size()) == 1);
   return write_text_file(path, fmt::format("{:02x}\n", fmt::join(key, "")), 0600);
@@ -150,6 +163,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const std::string& key_file
         "key file {} has mode {:o} and is accessible to all users; run chmod o= on it", key_file,
         attributes.st_mode & 0777);
   }
+  exclude_memory_from_core_dumps();
   const Result<std::string> text = read_text_file(key_file);
   if (!text) {
     return forward_error(text);

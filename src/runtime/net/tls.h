@@ -16,6 +16,8 @@
 
 namespace fencevol {
 
+// The two functions that handle a key file exclude the process's memory from core dumps.
+
 // Writes a new random key, readable by its owner only. Fails if `path` exists.
 Status generate_key_file(const std::string& path);
 
@@ -28,6 +30,8 @@ class TlsContext {
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
   ~TlsContext();
+
+  size_t get_key_count() const { return keys_.size(); }
 
  private:
   friend class TlsSession;
