@@ -22,6 +22,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [key-rotation](key-rotation.md): Two keys in one file, and how a handshake names one
 - [disk-move](disk-move.md): Moving a running disk between pairs: the commit point, the clients, fences and `force`
 - [name-claims](name-claims.md): One name for one disk in all pairs: claims, searches and lists beside moves
+- [cancelled-waits](cancelled-waits.md): Waits for locks and pairs that end with their callers
 - [repair-of-lost-entries](repair-of-lost-entries.md): What the repair derives when both copies of a catalog entry are lost
 - [adding-monitors](adding-monitors.md): Three monitors to five and back, and monitors at other addresses
 - [spare-readiness](spare-readiness.md): What a spare proves before it replaces a target

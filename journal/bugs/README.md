@@ -439,6 +439,13 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1176](K1176-force-undoes-a-growth.md): After `force` had undone a growth, the next growth exposed its writes
 - [K1100](K1100-large-pages-zero-neighboring-buffers.md): With pages above 4 KiB, a shrinking cache could zero dirty buffers
 - [K965](K965-move-waits-for-its-own-client.md): A move deadlocked with a client whose opener had exited
+- [K967](K967-lock-wait-delays-a-stop.md): A wait for a lock delayed a clean stop by 60 s
+- [K968](K968-idle-leave.md): Leaving an idle pair blocked opens, and turned a lossless `force` into a rollback
+- [K969](K969-outage-reaches-other-pairs.md): One pair's outage reached the others (partly open)
+- [K1255](K1255-long-lock-blocks-other-disks.md): A move or merge blocked the commands of other disks
+- [K1009](K1009-stop-in-a-move-reserves-nothing.md): A clean stop during a move left the disk unreserved
+- [K1010](K1010-moves-beside-unusual-clients.md): A disk could not move after a restart, and a stalled reader paused its writer
+- [K1260](K1260-leftovers-of-a-crash.md): A crash during a move or a snapshot blocked later commands
 - [K966](K966-bitmap-query-deadlocks-a-deletion.md): An abandoned bitmap query deadlocked `snapshot delete` and `disk rename`
 - [K1006](K1006-merge-drops-a-reservation.md): A snapshot's deletion dropped a `NO_HOLE` reservation
 - [K984](K984-deletions-exceed-the-host-memory.md): Concurrent snapshot deletions exceeded the host's memory

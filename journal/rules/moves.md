@@ -13,7 +13,8 @@ After any crash, fence or outage, exactly one pair has the current disk, with ev
 | After the commit | Is in the destination. An open may need both pairs until the move is settled | They wait for the destination, and follow its rules |
 
 A plain client that has lost writes in the source is stale in the destination too. The disk's header lists its former pairs. If a process is older than
-its host's process, its first open of that disk waits until the host has [verified its registry](clients.md#a-lost-registry) in each of them.
+its host's process, its first open of that disk waits until the host has [verified its registry](clients.md#a-lost-registry) in each of them, unless that registry's file is
+current and the pair's view shows no later epoch of the host.
 
 [`force`](../../docs/guide/disaster-recovery.md#force-a-node) of the source can restore a disk that has moved away. The other pair's disk keeps the name, and a host renames
 the restored one to `NAME.restored-PAIR-ID`, with the event `restored_disk_renamed`. If both pairs have just been forced, both disks are renamed.

@@ -12,6 +12,7 @@ struct RuntimeVersions {
   uint64_t log_id;  // These three are those of crash_log::Head. The id is zero without a log.
   uint64_t checksum_sum;
   uint64_t next_checksum_sum;
+  uint64_t confirmed_epoch;  // No epoch after `registry_epoch`, up to this one, has had a client.
 };
 static_assert(sizeof(RuntimeVersions) <= kernel_region_size);
 

@@ -63,6 +63,17 @@ Result<std::vector<std::string>> list_snapshot_disks(const std::vector<std::stri
   return disk_names;
 }
 
+std::vector<std::string> list_new_disk_names(const HostAdminRequest& request) {
+  if (const auto* create = std::get_if<CreateDisksRequest>(&request)) {
+    return create->names;
+  }
+  if (const auto* clone = std::get_if<CloneRequest>(&request)) {
+    return clone->names;
+  }
+  const auto* rename = std::get_if<RenameDiskRequest>(&request);
+  return rename != nullptr ? std::vector{rename->new_name} : std::vector<std::string>();
+}
+
 // Returns the existing disk of a request for only one, or null.
 const std::string* find_disk_name(const HostAdminRequest& request) {
   if (const auto* remove = std::get_if<DeleteDisksRequest>(&request)) {
@@ -335,6 +346,24 @@ HostAdminService::Answer HostAdminService::delete_snapshots(DeleteSnapshotsReque
 
 HostAdminService::Answer HostAdminService::run_in_pair(PairIndex index, HostAdminRequest request,
                                                        Cancellation cancellation) {
+  Result<HostAdminResponse> response = co_await run_once(index, request, cancellation);
+  if (response || response.error().code != ErrorCode::already_exists ||
+      pairs_.list_pairs().size() == 1) {
+    co_return response;
+  }
+  // The search settles such a move, which needs the locks that the request has held.
+  RequestRouter router(pairs_, cancellation);
+  const DiskAddresses disks = co_await router.find_disks(list_new_disk_names(request));
+  if (std::ranges::none_of(disks, [](const Result<nbd::DiskAddress>& disk) {
+        return !disk && disk.error().code == ErrorCode::not_found;
+      })) {
+    co_return response;
+  }
+  co_return co_await run_once(index, std::move(request), cancellation);
+}
+
+HostAdminService::Answer HostAdminService::run_once(PairIndex index, HostAdminRequest request,
+                                                    Cancellation cancellation) {
   const bool may_use_cache_only = std::holds_alternative<RepairMetadataRequest>(request) ||
                                   std::holds_alternative<LocateExtentsRequest>(request);
   RequestRouter router(pairs_, cancellation);

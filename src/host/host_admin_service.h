@@ -38,7 +38,9 @@ class HostAdminService {
                                      Cancellation cancellation);
   Answer delete_snapshots(DeleteSnapshotsRequest request, Cancellation cancellation);
   Task<Status> confirm_repair(PairIndex pair, Cancellation cancellation);
+  // Repeats run_once() if the unfinished copy of an abandoned move has kept a new name taken.
   Answer run_in_pair(PairIndex index, HostAdminRequest request, Cancellation cancellation);
+  Answer run_once(PairIndex index, HostAdminRequest request, Cancellation cancellation);
   void start_disk_request(const nbd::PairReference& pair, HostAdminRequest request,
                           const Cancellation& cancellation, ResponseCallback done);
   void finish_disk_request(uint64_t id, Result<HostAdminResponse> response);

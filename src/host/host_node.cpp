@@ -30,10 +30,10 @@ class HostNode final : public Node {
   ~HostNode() override { pairs_.close_volumes(); }
 
   void shut_down(Callback<> done) override {
-    if (!pairs_.is_stopping()) {
+    if (!std::exchange(is_stopping_, true)) {
       log_info("{} is stopping", context_.node.name);
       transfers_.shut_down();
-      tasks_.spawn(pairs_.shut_down(), [this, done = std::move(done)](const Status&) mutable {
+      tasks_.spawn(run_shutdown(), [this, done = std::move(done)](const Status&) mutable {
         context_.loop.post(std::move(done));
       });
     }
@@ -54,11 +54,17 @@ class HostNode final : public Node {
   }
 
  private:
+  Task<Status> run_shutdown() {
+    co_await admin_.get_moves().finish_moves();
+    co_return co_await pairs_.shut_down();
+  }
+
   NodeContext context_;
   PairTable pairs_;
   HostAdminService admin_{pairs_};
   HostTransferService transfers_{pairs_};
   uint64_t last_dirty_bytes_ = 0;
+  bool is_stopping_ = false;
   TaskScope tasks_;
 };
 

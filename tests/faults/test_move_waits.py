@@ -1,16 +1,28 @@
 """A move ends, and what waits for it ends with its caller."""
 
 import contextlib
+import select
+import signal
 import socket
 import subprocess
 import sys
 
 import nbd
 
-from harness import wait_until
+from attachments import attach_disks
+from clients import connect_handle, run_qemu_io
+from harness import FENCEVOL, MIB, run_command, wait_until
 from known_bug import BLOCK_SIZE
-from slow_clusters import COMMIT_DELAY_MS, set_pair_faults, start_command, start_with_shim
+from slow_clusters import (
+    COMMIT_DELAY_MS,
+    LONG_TIMEOUTS,
+    set_pair_faults,
+    start_command,
+    start_with_shim,
+)
 from test_monitoring import fetch_metrics, get_values
+from test_pairs import get_targets
+from test_second_starts import Vm
 
 OPENER_SOURCE = """
 import socket, sys
@@ -59,3 +71,67 @@ def test_disk_moves_with_a_connection_whose_opener_has_exited(unstarted_cluster)
         wait_until(lambda: fetch_metrics(host) and move.poll() is not None, "the move has ended")
         assert move.returncode == 0
     handle.pwrite(bytes(BLOCK_SIZE), 0, nbd.CMD_FLAG_FUA)
+
+
+def test_outage_during_the_commit_does_not_block_the_token(unstarted_cluster):
+    """K969."""
+    cluster = unstarted_cluster
+    shim = start_with_shim(cluster, host_count=1, pair_count=2)
+    host = cluster.hosts[0]
+    cluster.run_cli("disk", "create", "moving", "other", "--size", "1M", "--pair", 0)
+    token = attach_disks(host, "moving", "other")
+    set_pair_faults(shim, 0, disk_delay_ms=COMMIT_DELAY_MS)
+    with start_move(cluster, host, "moving", "move.commit_started"):
+        for target in get_targets(cluster, 1):
+            target.kill_process()
+        set_pair_faults(shim, 0)
+        cluster.run_cli("detach", "--host", host.name, token, "other")
+
+
+def test_clean_stop_during_the_commit_reserves_the_disk(unstarted_cluster):
+    """K1009."""
+    cluster = unstarted_cluster
+    shim = start_with_shim(cluster, host_count=2, pair_count=2)
+    host = cluster.hosts[0]
+    cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
+    attach_disks(host, "vm")
+    set_pair_faults(shim, 0, disk_delay_ms=COMMIT_DELAY_MS)
+    with start_move(cluster, host, "vm", "move.commit_started"):
+        pid = host.send_signal(signal.SIGTERM)
+        set_pair_faults(shim, 0)
+        wait_until(lambda: host.get_pid() != pid, f"{host.name} has exited")
+    command = [FENCEVOL, "attach", "--socket", cluster.hosts[1].socket_path, "vm"]
+    assert run_command(*command, check=False).returncode != 0
+
+
+def test_disk_of_a_plain_vm_moves_after_a_restart_of_its_host(unstarted_cluster):
+    """K1010. The first move precedes the VM's reconnect."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, pair_count=2, settings=LONG_TIMEOUTS)
+    host = cluster.hosts[0]
+    cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
+    with Vm(host, "vm") as vm:
+        assert vm.run_request("write -f -P 1 0 4k")
+        host.restart_process()
+        cluster.run_cli("wait")
+        for pattern in (1, 2, 3):
+            cluster.run_cli("disk", "move", "vm", "--pair", pattern % 2)
+            assert "is open" in cluster.try_cli("disk", "delete", "vm").stderr
+            assert vm.run_request(f"read -P {pattern} 0 4k")
+            assert vm.run_request(f"write -f -P {pattern + 1} 0 4k")
+    cluster.run_cli("disk", "delete", "vm")
+
+
+def test_stalled_reader_does_not_prolong_the_pauses(unstarted_cluster):
+    """K1010. The refusal names the cause that has kept the pauses short."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, pair_count=2, settings=LONG_TIMEOUTS)
+    host = cluster.hosts[0]
+    cluster.run_cli("disk", "create", "vm", "--size", "4M", "--pair", 0)
+    run_qemu_io(host, "vm", "write -P 1 0 4M")
+    reader = connect_handle(host, "vm")
+    for _ in range(8):
+        reader.aio_pread(nbd.Buffer(4 * MIB), 0)
+    select.select([reader.aio_get_fd()], [], [])
+    result = cluster.try_cli("disk", "move", "vm", "--pair", 1)
+    assert "does not take its replies" in result.stderr

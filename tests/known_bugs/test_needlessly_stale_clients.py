@@ -9,15 +9,7 @@ from attachments import attach_disks, attach_export, get_states, get_token
 from clients import connect_handle
 from harness import FENCEVOL, run_command, wait_until
 from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
-from slow_clusters import (
-    COMMIT_DELAY_MS,
-    LONG_TIMEOUTS,
-    repeat_on_new_clusters,
-    set_pair_faults,
-    start_command,
-    start_with_shim,
-)
-from test_move_waits import start_move
+from slow_clusters import LONG_TIMEOUTS, repeat_on_new_clusters, start_command
 
 
 @expect_bug("K947")
@@ -75,25 +67,6 @@ def test_close_by_the_library_keeps_a_shared_attachment(unstarted_cluster):
     result = run_command(*command, 1, check=False)
     report_bug_if("stale" in result.stderr, result.stderr)
     assert result.returncode == 0, result.stderr
-
-
-@expect_bug("K1009")
-def test_clean_stop_during_the_commit_of_a_move_reserves_the_disk():
-    def run_attempt(cluster):
-        shim = start_with_shim(cluster, host_count=2, pair_count=2)
-        host = cluster.hosts[0]
-        cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
-        attach_disks(host, "vm")
-        set_pair_faults(shim, 0, disk_delay_ms=COMMIT_DELAY_MS)
-        with start_move(cluster, host, "vm", "move.commit_started"):
-            pid = host.send_signal(signal.SIGTERM)
-            set_pair_faults(shim, 0)
-            wait_until(lambda: host.get_pid() != pid, f"{host.name} has exited")
-        command = [FENCEVOL, "attach", "--socket", cluster.hosts[1].socket_path, "vm"]
-        is_attached = run_command(*command, check=False).returncode == 0
-        report_bug_if(is_attached, "another host has attached the disk of the stopped host")
-
-    repeat_on_new_clusters(run_attempt)
 
 
 @expect_bug("K1242")

@@ -11,7 +11,6 @@ from loop_device import attach_loop_device
 from slow_clusters import LONG_TIMEOUTS
 from store_files import create_sparse_file
 from test_rolling_upgrade import NEXT_FENCEVOL
-from test_second_starts import Vm
 
 
 @pytest.fixture
@@ -43,21 +42,6 @@ def test_store_grows_on_xfs_if_the_added_space_is_free(xfs_directory, unstarted_
     cluster.replace_config_text('store_size = "64M"', 'store_size = "80M"')
     result = cluster.try_cli("target", "grow", "target-1")
     report_bug_if("No space left" in result.stderr, result.stderr)
-    assert result.returncode == 0, result.stderr
-
-
-@expect_bug("K1010")
-def test_disk_of_a_plain_vm_moves_after_a_restart_of_its_host(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1, pair_count=2, settings=LONG_TIMEOUTS)
-    host = cluster.hosts[0]
-    cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
-    with Vm(host, "vm") as vm:
-        assert vm.run_request("write -f -P 1 0 4k")
-        host.restart_process()
-        assert vm.run_request("write -f -P 2 0 4k")
-        result = cluster.try_cli("disk", "move", "vm", "--pair", 1)
-    report_bug_if("disk release" in result.stderr, result.stderr)
     assert result.returncode == 0, result.stderr
 
 

@@ -1,6 +1,5 @@
 """Requests and commands wait for something that they do not need, and nothing ends the wait."""
 
-import signal
 import socket
 import subprocess
 
@@ -9,51 +8,8 @@ import nbd
 from attachments import attach_disks
 from clients import connect_handle, run_qemu_io
 from harness import MIB, wait_until
-from known_bug import BLOCK_SIZE, expect_bug, is_true_within, report_bug_if
-from slow_clusters import (
-    LONG_TIMEOUTS,
-    is_timed_out,
-    repeat_on_new_clusters,
-    set_pair_faults,
-    start_with_shim,
-)
-from test_move_waits import start_move
-
-
-def prepare_slow_move(cluster):
-    """Afterwards, a move of the disk `large` runs on host-1, and takes over two minutes."""
-    shim = start_with_shim(cluster, host_count=2, pair_count=2)
-    for disk in ("small", "large"):
-        cluster.run_cli("disk", "create", disk, "--size", "16M", "--pair", 0)
-    run_qemu_io(cluster.hosts[1], "large", "write -P 1 0 16M")
-    attach_disks(cluster.hosts[1], "large")
-    set_pair_faults(shim, 1, disk_bytes_per_second=MIB // 8)
-
-
-@expect_bug("K967")
-def test_command_that_has_timed_out_does_not_delay_a_clean_stop():
-    def run_attempt(cluster):
-        prepare_slow_move(cluster)
-        host = cluster.hosts[0]
-        with start_move(cluster, cluster.hosts[1], "large", "move.copy_started"):
-            assert is_timed_out(cluster, "disk", "set", "large", "--iops-limit", 100)
-            host.send_signal(signal.SIGTERM)
-            has_exited = is_true_within(lambda: host.get_pid() is None, timeout=5)
-        report_bug_if(not has_exited, "the stop waits for the other host's move")
-
-    repeat_on_new_clusters(run_attempt)
-
-
-@expect_bug("K1255")
-def test_command_that_has_timed_out_does_not_block_its_other_disk():
-    def run_attempt(cluster):
-        prepare_slow_move(cluster)
-        with start_move(cluster, cluster.hosts[1], "large", "move.copy_started"):
-            assert is_timed_out(cluster, "snapshot", "create", "small@both", "large@both")
-            is_blocked = is_timed_out(cluster, "snapshot", "create", "small@alone")
-        report_bug_if(is_blocked, "the snapshot waits for the move of another disk")
-
-    repeat_on_new_clusters(run_attempt)
+from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
+from slow_clusters import LONG_TIMEOUTS, is_timed_out, repeat_on_new_clusters
 
 
 @expect_bug("K971")

@@ -262,12 +262,11 @@ class DiskManagerImpl final : public DiskManager {
 
   MoveTable* get_moves() override { return &moves_; }
 
-  void cancel_cleanups() override {
-    cleanup_cancellation_.is_requested = [] { return true; };
-  }
+  void cancel_cleanups() override { store_.cancel_cleanups(); }
 
   void shut_down(Callback<> done) override {
     is_shutting_down_ = true;
+    cancel_cleanups();
     tasks_.spawn(shut_down(), [done = std::move(done)](std::monostate) mutable { done(); });
   }
 
@@ -597,9 +596,8 @@ class DiskManagerImpl final : public DiskManager {
   AttachmentClaims attachment_claims_{volume_, summaries_};
   WriterTable writers_{store_.get_context().loop, volume_,   catalog_, io_,
                        attachment_claims_,        summaries_};
-  Cancellation cleanup_cancellation_;
   const LayerContext layer_context_{store_, catalog_,    map_,
-                                    io_,    open_disks_, cleanup_cancellation_};
+                                    io_,    open_disks_, store_.get_stop_cancellation()};
   LayerCollector collector_{layer_context_, foreign_data_};
   DiskMaintenance maintenance_{layer_context_, summaries_, collector_, names_};
   SnapshotMaintenance snapshots_{layer_context_, maintenance_, collector_, foreign_data_};
@@ -609,7 +607,8 @@ class DiskManagerImpl final : public DiskManager {
   MoveTable moves_{{layer_context_, maintenance_, collector_, foreign_data_, summaries_},
                    [this](Task<Status> task, Callback<Status> done) {
                      start_request(std::move(task), std::move(done));
-                   }};
+                   },
+                   [this] { return running_count_ != 0; }};
   Inspection inspection_{store_.make_passive_store(), allocator_};
 
   std::optional<Status> open_status_;

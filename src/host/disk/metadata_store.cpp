@@ -1,6 +1,8 @@
 #include "host/disk/metadata_store.h"
 
+#include "base/counters.h"
 #include "base/log.h"
+#include "runtime/loop/concurrency.h"
 
 namespace fencevol {
 namespace {
@@ -13,6 +15,13 @@ constexpr uint64_t mirror_feature = 1;  // A write that ignores a mirror would l
 constexpr uint64_t attachment_feature = 2;
 constexpr uint64_t known_required_features = mirror_feature | attachment_feature;
 constexpr Duration superblock_retry_interval = 200ms;
+// It exceeds the wait for a free lock, so a clean stop lets a command finish that nothing blocks.
+constexpr Duration cancellation_poll_interval = 250ms;
+
+Task<Status> wait_for_grant(AdvisoryLockGuard& guard, Volume& volume, AdvisoryLock lock) {
+  co_await guard.acquire(volume, lock, /*wait=*/true);
+  co_return {};
+}
 
 }  // namespace
 
@@ -31,6 +40,33 @@ void AdvisoryLockGuard::release() {
   if (volume_ != nullptr) {
     std::exchange(volume_, nullptr)->release_advisory_lock(id_);
   }
+}
+
+Task<Status> MetadataStore::acquire_lock(AdvisoryLockGuard& guard, AdvisoryLock lock,
+                                         Cancellation cancellation) {
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(wait_for_grant(guard, volume_, lock));
+  tasks.push_back(wait_for_cancellation(std::move(cancellation)));
+  Status status = co_await race_tasks(std::move(tasks));
+  if (!status) {
+    increment_counter<"disk.lock_wait_cancelled">();
+    guard.release();
+  }
+  co_return status;
+}
+
+Task<Status> MetadataStore::wait_for_cancellation(Cancellation cancellation) const {
+  Status status;
+  while (status) {
+    co_await sleep_for(context_.loop, cancellation_poll_interval);
+    status =
+        stop_cancellation_->check_caller()
+            ? cancellation.check_caller()
+            : make_error(ErrorCode::unavailable,
+                         "{} is stopping, and another request holds a lock that this one needs",
+                         context_.node.name);
+  }
+  co_return status;
 }
 
 VolumeGeometry MetadataStore::get_geometry() const {

@@ -42,7 +42,8 @@ class AdvisoryLockGuard {
   AdvisoryLockGuard& operator=(const AdvisoryLockGuard&) = delete;
   ~AdvisoryLockGuard() { release(); }
 
-  // Returns false only if `wait` is false and the lock is taken.
+  // Returns false only if `wait` is false and the lock is taken. If a command or a background task
+  // can hold the lock, wait for it with MetadataStore::acquire_lock().
   Task<bool> acquire(Volume& volume, AdvisoryResource resource, LockMode mode, bool wait) {
     return acquire(volume, {.resource = resource, .mode = mode}, wait);
   }
@@ -79,6 +80,15 @@ class MetadataStore {
   Journal& get_journal() { return *journal_; }
   const Journal& get_journal() const { return *journal_; }
   VolumeGeometry get_geometry() const;
+
+  // Waits for an advisory lock. Fails, and withdraws the request, if the wait is long and either
+  // `cancellation` is requested or cancel_cleanups() was called.
+  Task<Status> acquire_lock(AdvisoryLockGuard& guard, AdvisoryLock lock, Cancellation cancellation);
+  // As that of DiskManager.
+  void cancel_cleanups() {
+    stop_cancellation_->is_requested = [] { return true; };
+  }
+  const Cancellation& get_stop_cancellation() const { return *stop_cancellation_; }
 
   // The block may be damaged; see is_block_damaged(). Every read can fail; see is_unavailable().
   Task<Result<BlockPin>> pin_block(BlockIndex block, LockMode mode, PinOptions options = {});
@@ -194,6 +204,7 @@ class MetadataStore {
     return std::nullopt;
   }
 
+  Task<Status> wait_for_cancellation(Cancellation cancellation) const;
   VolumeSuperblock make_superblock() const;
   // Returns the error of the read, or else the result of validate_superblock().
   Task<Result<Status>> open_superblock();
@@ -203,6 +214,7 @@ class MetadataStore {
   Volume& volume_;
   std::shared_ptr<Journal> journal_;
   std::shared_ptr<TransientLocks> transient_locks_;
+  std::shared_ptr<Cancellation> stop_cancellation_ = std::make_shared<Cancellation>();
   bool is_passive_ = false;
 };
 

@@ -110,6 +110,7 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   // destroyed.
   void set_paused(bool is_paused);
   bool is_drained() const { return transmission_->is_idle() && close_task_.is_empty(); }
+  bool has_queued_output() const { return socket_.has_queued_output(); }
   // Requires that it is paused and drained. Closes the disk and opens it in `pair`, or else ends
   // the connection. It is drained again afterwards.
   void start_reopen(PairReference pair);

@@ -112,6 +112,18 @@ void ClientRegistry::check_file_version() {
   is_file_current_ = file_status_ && revision_ != RegistryRevision{} && revision_ == last_revision;
 }
 
+void ClientRegistry::confirm_file(HostEpoch epoch, bool is_own_epoch) {
+  if (!is_file_current_) {
+    return;
+  }
+  RuntimeVersions& versions = versions_->get_versions();
+  const uint64_t known_epoch = std::max(versions.registry_epoch, versions.confirmed_epoch);
+  if (to_integer(epoch) <= known_epoch + (is_own_epoch ? 1 : 0)) {
+    is_file_confirmed_ = true;
+    versions.confirmed_epoch = std::max(known_epoch, to_integer(epoch));
+  }
+}
+
 // The file need not show a handover or a first write. The header decides on the former.
 void ClientRegistry::suspend_crashed_attachments() {
   for (auto& [key, attachment] : attachments_) {
@@ -201,6 +213,7 @@ void ClientRegistry::save_file() {
   if (versions_) {
     versions_->get_versions().registry_epoch = to_integer(revision_.epoch);
     versions_->get_versions().registry_sequence = revision_.sequence;
+    versions_->get_versions().confirmed_epoch = 0;
   }
   write_file();
 }
@@ -308,7 +321,13 @@ bool ClientRegistry::may_reconnect_by_name(const ProcessIdentity& client,
 
 bool ClientRegistry::accepts_moved_client(const ProcessIdentity& client,
                                           const std::string& name) const {
-  return !may_reconnect_by_name(client, compute_name_checksum(name));
+  const uint32_t name_checksum = compute_name_checksum(name);
+  return !untrusted_processes_.contains(client) &&
+         std::none_of(records_.lower_bound({client, 0}), records_.upper_bound({client, UINT64_MAX}),
+                      [name_checksum](const auto& entry) {
+                        return entry.second.name_checksum == name_checksum &&
+                               entry.second.handle_count != 0;
+                      });
 }
 
 bool ClientRegistry::may_lack_record(const ProcessIdentity& client) const {
@@ -550,9 +569,21 @@ void ClientRegistry::remove_handle(const ProcessIdentity& client, uint64_t disk_
 
 void ClientRegistry::add_moved_client(const ProcessIdentity& client, const DiskInfo& disk,
                                       WriterState writer, std::optional<OpenHistory> history) {
+  // No client opens a disk beside a record of its name, so only an interrupted move leaves one.
+  const auto end = records_.upper_bound({client, UINT64_MAX});
+  for (auto record = records_.lower_bound({client, 0}); record != end;) {
+    const bool is_leftover = record->second.name_checksum == compute_name_checksum(disk.name) &&
+                             record->second.handle_count == 0;
+    record = is_leftover ? records_.erase(record) : std::next(record);
+  }
   records_[{client, disk.id}] = {history ? ClientState::suspended : ClientState::stale,
                                  compute_name_checksum(disk.name), history, writer};
   records_.at({client, disk.id}).is_moving = true;
+}
+
+void ClientRegistry::request_reopen(const ProcessIdentity& client, uint64_t disk_id) {
+  Record& record = records_.at({client, disk_id});
+  record.awaits_reopen = record.reserves_disk = record.state == ClientState::suspended;
 }
 
 void ClientRegistry::finish_move(uint64_t disk_id) {

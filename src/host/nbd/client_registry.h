@@ -67,6 +67,12 @@ class ClientRegistry {
   bool is_older_than_host(const ProcessIdentity& client) const;
   // Whether this process has found no valid file, or not the one that was written last.
   bool is_file_lost() const { return !is_file_current_; }
+  // For a view in which `epoch` is the last one that this host has started, and for the start of
+  // this process's epoch `epoch`.
+  void confirm_file(HostEpoch epoch, bool is_own_epoch);
+  // Whether the file is not lost, and no process with another runtime directory has had an epoch
+  // since it was written.
+  bool is_file_confirmed() const { return is_file_confirmed_; }
   // Whether check_client() would accept `client` after a disk `name` has moved here with it.
   bool accepts_moved_client(const ProcessIdentity& client, const std::string& name) const;
   // `registry` is this host's for another pair, from which a disk or its name may have come.
@@ -129,6 +135,8 @@ class ClientRegistry {
   // stays until finish_move().
   void add_moved_client(const ProcessIdentity& client, const DiskInfo& disk, WriterState writer,
                         std::optional<OpenHistory> history);
+  // Reserves the disk of a suspended client until the host has opened it for that client.
+  void request_reopen(const ProcessIdentity& client, uint64_t disk_id);
   // Follows the reopens of all clients that add_moved_client() has added for the disk.
   void finish_move(uint64_t disk_id);
 
@@ -215,6 +223,7 @@ class ClientRegistry {
   std::vector<const ClientRegistry*> other_pairs_;
   Status file_status_;  // The result of reading the file, until evidence is applied.
   bool is_file_current_ = false;
+  bool is_file_confirmed_ = false;
   std::optional<MappedVersions> versions_;  // Empty if they could not be mapped.
   std::optional<Status> evidence_status_;
   RegistryRevision revision_;

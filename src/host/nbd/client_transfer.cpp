@@ -31,27 +31,30 @@ Status ClientTransfer::check_clients(size_t handle_count, DiskPolicy policy) con
   if (source_->get_attachments().has_suspended_attachment(disk_.id)) {
     return refuse("one of its attachments has yet to resume");
   }
-  const std::vector<ClientConnection*> connections = list_connections();
+  std::vector<const DiskSession*> sessions = list_host_sessions();
   const LockHolders holders = server_.list_lock_holders();
-  for (const ClientConnection* connection : connections) {
+  for (const ClientConnection* connection : list_connections()) {
     if (const std::string_view obstacle = connection->find_move_obstacle(holders);
         !obstacle.empty()) {
       return refuse(obstacle);
     }
-    const DiskSession& session = connection->get_session();
-    if (!keys.empty() && !session.has_attachment()) {
+    sessions.push_back(&connection->get_session());
+  }
+  for (const DiskSession* session : sessions) {
+    if (!session->get_handle()->check_staleness()) {
+      return refuse("a stale client is connected to it");
+    }
+    if (!keys.empty() && !session->has_attachment()) {
       return refuse("it has both an attachment and a client without a token");
     }
     if (keys.empty() &&
-        !destination_->get_registry().accepts_moved_client(session.get_client(), disk_.name)) {
+        !destination_->get_registry().accepts_moved_client(session->get_client(), disk_.name)) {
       return refuse(fmt::format("its client, process {}, is stale in pair {}; restart that process",
-                                session.get_client().pid, destination_->get_index()));
+                                session->get_client().pid, destination_->get_index()));
     }
   }
-  if (handle_count != keys.size() + connections.size()) {
-    return refuse(
-        "a command or an unfinished open uses it, or its host keeps it open for a disconnected "
-        "client (see `fencevol disk release`)");
+  if (handle_count != keys.size() + sessions.size()) {
+    return refuse("a command, or an unfinished open or close, uses it");
   }
   return {};
 }
@@ -64,6 +67,7 @@ bool ClientTransfer::try_pause_clients() {
       resume_clients();
       return false;
     }
+    locked_tokens_.push_back(key.token);
     attachments.set_moving(keys_.emplace_back(key), true);
   }
   connections_ = list_connections();
@@ -74,7 +78,19 @@ bool ClientTransfer::try_pause_clients() {
 }
 
 bool ClientTransfer::is_drained() const {
-  return std::ranges::all_of(connections_, &ClientConnection::is_drained);
+  const AttachmentTable& attachments = destination_->get_attachments();
+  const auto is_resuming = [&attachments](const AttachmentKey& key) {
+    return attachments.get_resumption(key) == Resumption::pending;
+  };
+  // An attachment without a connection has neither a claim nor a reservation until it has resumed.
+  return std::ranges::all_of(connections_, &ClientConnection::is_drained) &&
+         (attachments.has_tried_all_disks() || std::ranges::none_of(keys_, is_resuming));
+}
+
+bool ClientTransfer::is_waiting_for_client() const {
+  return std::ranges::any_of(connections_, [](const ClientConnection* connection) {
+    return !connection->is_drained() && connection->has_queued_output();
+  });
 }
 
 std::vector<ClientToken> ClientTransfer::list_tokens() const {
@@ -93,6 +109,8 @@ void ClientTransfer::prepare_records(uint64_t disk_id) {
     destination_->save_files();
     server_.state_.attachments.begin_move(key, destination_->get_index());
   }
+  // R3: the rest can wait through an outage. Commands for these attachments wait for their routes.
+  unlock_tokens();
 }
 
 void ClientTransfer::transfer_records(uint64_t disk_id, std::optional<OpenHistory> history) {
@@ -104,6 +122,14 @@ void ClientTransfer::transfer_records(uint64_t disk_id, std::optional<OpenHistor
           *source_->get_registry().find_writer_state(session.get_client(), disk_.id), history);
     }
   }
+  for (const DiskSession* session : list_host_sessions()) {
+    const ProcessIdentity& client = session->get_client();
+    destination_->get_registry().add_moved_client(
+        client, {disk_id, disk_.name}, *source_->get_registry().find_writer_state(client, disk_.id),
+        history);
+    destination_->get_registry().request_reopen(client, disk_id);
+    host_clients_.push_back(client);
+  }
   destination_->save_files();
   for (const AttachmentKey& key : keys_) {
     server_.state_.attachments.finish_move(key, /*has_moved=*/true);
@@ -112,6 +138,15 @@ void ClientTransfer::transfer_records(uint64_t disk_id, std::optional<OpenHistor
 }
 
 void ClientTransfer::start_reopen() {
+  source_->get_pending_reconnects().close_moved_disk(disk_.id);
+  for (const ProcessIdentity& client : host_clients_) {
+    if (DiskManager* disks = destination_->get_disks();
+        disks != nullptr &&
+        destination_->get_registry().awaits_reopen(client, destination_disk_id_)) {
+      const SuspendedClient moved{client, {destination_disk_id_, disk_.name}};
+      destination_->get_pending_reconnects().start_reopen(moved, *disks);
+    }
+  }
   for (const AttachmentKey& key : keys_) {
     destination_->get_attachments().set_moving(key, false);
   }
@@ -120,12 +155,18 @@ void ClientTransfer::start_reopen() {
   }
 }
 
+void ClientTransfer::unlock_tokens() {
+  for (const ClientToken token : std::exchange(locked_tokens_, {})) {
+    server_.state_.attachments.unlock_token(token);
+  }
+}
+
 void ClientTransfer::resume_clients() {
+  unlock_tokens();
   destination_->get_registry().finish_move(destination_disk_id_);
   for (const AttachmentKey& key : std::exchange(keys_, {})) {
     source_->get_attachments().set_moving(key, false);
     destination_->get_attachments().set_moving(key, false);
-    server_.state_.attachments.unlock_token(key.token);
     server_.state_.attachments.decide_move(key);
   }
   for (ClientConnection* connection : std::exchange(connections_, {})) {
@@ -143,7 +184,7 @@ std::string_view ClientConnection::find_move_obstacle(const LockHolders& holders
   if (lock_token_ || is_under_lock(holders)) {
     return "its client runs under an application lock";
   }
-  return session_->get_handle()->check_staleness() ? "" : "a stale client is connected to it";
+  return "";
 }
 
 void ClientConnection::set_paused(bool is_paused) {
@@ -180,6 +221,8 @@ Task<> ClientConnection::reopen_disk(PairReference pair) {
     transmission_->set_disk(session_->get_handle());
     // The destination's record lacks the locks that were requested after it was prepared.
     record_lock_use();
+    has_reported_reconnect_ = false;
+    report_reconnect();
   } else if (state_ == State::serving) {
     log_client_error(
         add_error_context(fmt::format("cannot follow disk '{}' to its new pair", name), status)

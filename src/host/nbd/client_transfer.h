@@ -22,6 +22,8 @@ class ClientTransfer {
   // command uses one of the attachments. Otherwise resume_clients() must follow.
   bool try_pause_clients();
   bool is_drained() const;
+  // Whether a connection that is not drained has replies which its client has yet to take.
+  bool is_waiting_for_client() const;
   std::vector<ClientToken> list_tokens() const;
   // For drained clients, directly before the commit. Requires both epochs.
   void prepare_records(uint64_t disk_id);
@@ -34,6 +36,11 @@ class ClientTransfer {
 
  private:
   std::vector<ClientConnection*> list_connections() const;
+  // The clients for which the host keeps the disk open since its restart.
+  std::vector<const DiskSession*> list_host_sessions() const {
+    return source_->get_pending_reconnects().list_sessions(disk_.id);
+  }
+  void unlock_tokens();
 
   Server& server_;
   const PairReference source_;
@@ -42,7 +49,9 @@ class ClientTransfer {
   // These two are empty unless the clients are paused.
   std::vector<ClientConnection*> connections_;
   std::vector<AttachmentKey> keys_;
-  uint64_t destination_disk_id_ = 0;  // Zero before transfer_records().
+  std::vector<ClientToken> locked_tokens_;     // From the pause until prepare_records().
+  std::vector<ProcessIdentity> host_clients_;  // Those of list_host_sessions() at the commit.
+  uint64_t destination_disk_id_ = 0;           // Zero before transfer_records().
 };
 
 }  // namespace fencevol::nbd

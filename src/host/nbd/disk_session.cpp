@@ -229,17 +229,17 @@ Task<Status> DiskSession::open_disk(DiskManager& disks, std::string name, bool i
 
 // P7: if the runtime directory is lost or outdated, only the summary in another pair lists the
 // clients that have lost writes there, to this disk or to an earlier one of its name. The host
-// joins its own former pairs at its start, and the reference makes it join those of the disk.
+// joins its own former pairs at its start, and the reference keeps it in those of the disk.
 Task<> DiskSession::wait_for_former_pairs(PairRouter& router) {
   for (uint32_t index = 0; index < max_pair_count; ++index) {
     const auto pair_index = static_cast<PairIndex>(index);
     const bool has_had_disk = handle_->get_info().former_pairs.has_pair(pair_index);
     PairReference pair;
-    while ((has_had_disk || router.may_be_former_pair(pair_index)) && !is_client_closed_()) {
+    while (router.may_be_former_pair(pair_index) && !is_client_closed_()) {
       if (index < router.list_pairs().size()) {
         const ClientRegistry& registry = router.get_pair(pair_index).get_registry();
         if (&registry == &registry_ || !registry.may_lack_record(*client_) ||
-            (!has_had_disk && !registry.is_file_lost())) {
+            (has_had_disk ? registry.is_file_confirmed() : !registry.is_file_lost())) {
           break;
         }
         if (has_had_disk) {

@@ -12,6 +12,7 @@ constexpr Duration lookup_interval = 1s;
 constexpr Duration settlement_poll_interval = 10ms;
 // R3: a search that has found the disk waits this long for a second one in another candidate.
 constexpr Duration duplicate_timeout = 250ms;
+constexpr Duration outage_timeout = 10s;
 
 std::vector<DiskAddress> list_ordinary_disks(const std::map<PairIndex, NameEntry>& answers) {
   std::vector<DiskAddress> disks;
@@ -228,9 +229,33 @@ Task<PairRouter::SearchResult> PairRouter::wait_for_other_candidates(
   }
 }
 
+Task<Result<std::vector<DiskList>>> PairRouter::list_disks() {
+  std::vector<Task<Result<std::vector<DiskList>>>> tasks;
+  tasks.push_back(scan_until_consistent());
+  tasks.push_back(fail_after_outage());
+  return race_tasks(std::move(tasks));
+}
+
+// R3: NBD has no reply for a partial list.
+Task<Result<std::vector<DiskList>>> PairRouter::fail_after_outage() {
+  const auto is_down = [](const auto& pair) {
+    return !pair->is_serving() || !pair->is_reachable();
+  };
+  for (TimePoint available_time = loop_.get_time();;) {
+    co_await sleep_for(loop_, lookup_interval);
+    const auto pair = std::ranges::find_if(pairs_, is_down);
+    if (pair == pairs_.end() || pairs_.size() == 1) {
+      available_time = loop_.get_time();
+    } else if (loop_.get_time() - available_time >= outage_timeout) {
+      co_return make_error(ErrorCode::unavailable, "cannot list the disks: pair {} is unavailable",
+                           (*pair)->get_index());
+    }
+  }
+}
+
 // A disk that moves between the scans of two pairs is in neither. A round of scans has the names of
 // one instant in each bucket that is unchanged in all pairs until the next round.
-Task<Result<std::vector<DiskList>>> PairRouter::list_disks() {
+Task<Result<std::vector<DiskList>>> PairRouter::scan_until_consistent() {
   Result<std::vector<DiskList>> round = co_await scan_pairs();
   if (!round || round->size() == 1) {
     co_return round;

@@ -68,6 +68,7 @@ class PairRouter {
            (error.code == ErrorCode::busy || error.code == ErrorCode::not_found);
   }
   // Returns lists that together have each disk that exists throughout the call, even if it moves.
+  // Fails if one of several pairs stays unavailable.
   Task<Result<std::vector<DiskList>>> list_disks();
 
  private:
@@ -95,6 +96,8 @@ class PairRouter {
   }
   Task<std::vector<PairIndex>> find_candidates(std::string name);
   Task<SearchResult> wait_for_other_candidates(std::string name, std::vector<PairIndex> candidates);
+  Task<Result<std::vector<DiskList>>> scan_until_consistent();
+  Task<Result<std::vector<DiskList>>> fail_after_outage();
   // Returns the disks of every pair, indexed by PairIndex.
   Task<Result<std::vector<DiskList>>> scan_pairs();
   Task<Status> wait_for_second_pair();

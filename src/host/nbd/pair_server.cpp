@@ -105,22 +105,31 @@ void PairServer::set_reachable(bool is_reachable) {
   }
 }
 
+// A stopping host joins no more, and its stop waits for the callers.
+Task<Status> PairServer::wait_for_change() {
+  if (is_stopping_ && !(is_serving() && is_reachable_)) {
+    co_return make_error(ErrorCode::unavailable, "the host is stopping");
+  }
+  co_await changes_.wait_for_change();
+  co_return {};
+}
+
 Task<Status> PairServer::wait_for_epoch() {
   while (!is_serving() && !refusal_) {
-    // A stopping host joins no more, and its stop waits for the callers.
-    if (is_stopping_) {
-      co_return make_error(ErrorCode::unavailable, "the host is stopping");
+    if (Status status = co_await wait_for_change(); !status) {
+      co_return status;
     }
-    co_await changes_.wait_for_change();
   }
   co_return is_serving() ? Status() : tl::unexpected(*refusal_);
 }
 
 template <class Value>
-Task<> PairServer::wait_for_query(const Query<Value>& query) {
-  while (!query.result && query.epoch_count == ended_epoch_count_) {
-    co_await changes_.wait_for_change();
+Task<Status> PairServer::wait_for_query(const Query<Value>& query) {
+  Status status;
+  while (status && !query.result && query.epoch_count == ended_epoch_count_) {
+    status = co_await wait_for_change();
   }
+  co_return status;
 }
 
 template <class Value>
@@ -131,7 +140,9 @@ Task<Result<Value>> PairServer::run_lookup(Callback<DiskManager&, Callback<Resul
       co_return forward_error(status);
     }
     if (!is_reachable_ || running_lookup_count_ == max_running_lookup_count) {
-      co_await changes_.wait_for_change();
+      if (const Status status = co_await wait_for_change(); !status) {
+        co_return forward_error(status);
+      }
       continue;
     }
     ++running_lookup_count_;
@@ -144,7 +155,9 @@ Task<Result<Value>> PairServer::run_lookup(Callback<DiskManager&, Callback<Resul
         changes_.notify_waiters();
       }
     });
-    co_await wait_for_query(*lookup);
+    if (const Status status = co_await wait_for_query(*lookup); !status) {
+      co_return forward_error(status);
+    }
   }
   co_return std::move(*lookup->result);
 }
@@ -176,11 +189,13 @@ Task<Result<DiskList>> PairServer::list_disks() {
         start_scan();
       } else if (!is_serving() && refusal_) {
         co_return tl::unexpected(*refusal_);
-      } else {
-        co_await changes_.wait_for_change();
+      } else if (const Status status = co_await wait_for_change(); !status) {
+        co_return forward_error(status);
       }
     }
-    co_await wait_for_query(*scan);
+    if (const Status status = co_await wait_for_query(*scan); !status) {
+      co_return forward_error(status);
+    }
     if (scan->result) {
       co_return *scan->result;
     }

@@ -126,9 +126,11 @@ class PairServer {
   template <class Value>
   Task<Result<Value>> run_lookup(Callback<DiskManager&, Callback<Result<Value>>> start);
   void start_scan();
-  // Returns when `query` has a result, or its epoch has ended.
+  // Every wait for the pair uses it. Fails if the host is stopping and the pair is unavailable.
+  Task<Status> wait_for_change();
+  // Succeeds when `query` has a result, or its epoch has ended.
   template <class Value>
-  Task<> wait_for_query(const Query<Value>& query);
+  Task<Status> wait_for_query(const Query<Value>& query);
   void record_stale_clients(size_t count, std::string_view cause);
 
   const NodeContext context_;

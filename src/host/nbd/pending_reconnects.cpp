@@ -117,6 +117,38 @@ std::vector<uint32_t> PendingReconnects::release_disk(const std::string& name) {
   return pids;
 }
 
+std::vector<const DiskSession*> PendingReconnects::list_sessions(uint64_t disk_id) const {
+  std::vector<const DiskSession*> sessions;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.disk_id == disk_id && entry.is_open && !entry.close_reason &&
+        entry.session.get_handle() != nullptr) {
+      sessions.push_back(&entry.session);
+    }
+  }
+  return sessions;
+}
+
+void PendingReconnects::close_moved_disk(uint64_t disk_id) {
+  for (auto& [key, entry] : entries_) {
+    if (entry.disk_id == disk_id && !entry.close_reason) {
+      entry.start_closing(CloseReason::disconnect);
+    }
+  }
+}
+
+void PendingReconnects::start_reopen(const SuspendedClient& client, DiskManager& disks) {
+  const Key key{client.process, client.disk.id};
+  if (entries_.contains(key)) {
+    return;
+  }
+  Entry& entry = entries_.try_emplace(key, *this, client).first->second;
+  // After a failure the client is stale, or else still suspended; its reconnect reports which.
+  tasks_.spawn(keep_disk_open(entry, disks), [this, key](const Status&) {
+    entries_.erase(key);
+    on_idle_();
+  });
+}
+
 void PendingReconnects::shut_down() {
   is_stopping_ = true;
   for (auto& [key, entry] : entries_) {
@@ -165,13 +197,7 @@ Task<Status> PendingReconnects::reopen_disks(DiskManager& disks) {
     committer_.schedule_commit();
   }
   for (const SuspendedClient& client : clients) {
-    const Key key{client.process, client.disk.id};
-    Entry& entry = entries_.try_emplace(key, *this, client).first->second;
-    // After a failure the client is stale, or else still suspended; its reconnect reports which.
-    tasks_.spawn(keep_disk_open(entry, disks), [this, key](const Status&) {
-      entries_.erase(key);
-      on_idle_();
-    });
+    start_reopen(client, disks);
   }
   co_return Status{};
 }

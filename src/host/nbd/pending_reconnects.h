@@ -33,6 +33,11 @@ class PendingReconnects {
   // while disconnected never reconnects. Returns their pids. A later probe waits for the close.
   // It forgets a client that has made no connection since on_writer_closed().
   std::vector<uint32_t> release_disk(const std::string& name);
+  // These three are for a move. The sessions are those that are open and not closing.
+  std::vector<const DiskSession*> list_sessions(uint64_t disk_id) const;
+  void close_moved_disk(uint64_t disk_id);
+  // Does nothing if the disk is already being opened for `client`.
+  void start_reopen(const SuspendedClient& client, DiskManager& disks);
   // Closes every disk, and suspends its client again.
   void shut_down();
   // As ClientRegistry::forbid_resume_if_under_lock(), for every client that has not reconnected.

@@ -17,7 +17,8 @@ constexpr uint64_t max_remainder_size = 256 * kibibyte;
 constexpr Duration max_remainder_time = 10ms;
 constexpr double min_write_rate = mebibyte;
 constexpr int max_pass_count = 30;
-// The clients resume if the remainder takes longer. Each further attempt doubles the timeout.
+// The clients resume if the remainder takes longer. Each further attempt doubles the timeout,
+// unless a client has not taken its replies, which no longer pause would change.
 constexpr Duration first_pause_timeout = 50ms;
 constexpr int max_pause_count = 8;
 constexpr Duration drain_poll_interval = 100us;
@@ -163,20 +164,22 @@ Task<Status> DiskMove::copy_until_paused(Cancellation cancellation) {
   if (status) {
     status = co_await confirm_change(cancellation);
   }
+  Duration pause_timeout = first_pause_timeout;
   for (int attempt = 0; status && attempt < max_pause_count; ++attempt) {
     if (status = co_await copy_until_converged(); !status) {
       break;
     }
-    const Result<bool> is_copied =
-        co_await try_copy_remainder(first_pause_timeout * (1 << attempt));
+    const Result<bool> is_copied = co_await try_copy_remainder(pause_timeout);
     if (!is_copied || *is_copied) {
       co_return is_copied.map([](bool) {});
     }
     increment_counter<"move.pause_repeated">();
+    pause_timeout *= has_waited_for_client_ ? 1 : 2;
     co_await sleep_for(loop_, first_pause_timeout);
   }
   co_return status
-      ? make_error(ErrorCode::busy, "its requests did not drain in {} attempts", max_pause_count)
+      ? make_error(ErrorCode::busy, "its requests did not drain in {} attempts{}", max_pause_count,
+                   has_waited_for_client_ ? ", because a client does not take its replies" : "")
       : status;
 }
 

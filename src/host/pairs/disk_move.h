@@ -24,7 +24,10 @@ class DiskMove {
         destination_(destination),
         progress_(progress),
         supervise_(std::move(supervise)),
-        pause_timer_(loop_.create_timer([this] { resume_clients(); })) {}
+        pause_timer_(loop_.create_timer([this] {
+          has_waited_for_client_ = clients_->is_waiting_for_client();
+          resume_clients();
+        })) {}
 
   // Do not cancel it. It leaves the source to a settlement, and after an error also the copy.
   Task<Status> run_move(std::string name, Cancellation cancellation);
@@ -61,6 +64,7 @@ class DiskMove {
   std::optional<nbd::ClientTransfer> clients_;
   std::optional<TimePoint> pause_start_;  // Set while the clients are paused.
   bool has_clients_ = false;
+  bool has_waited_for_client_ = false;  // At the last pause's timeout.
   const std::unique_ptr<Timer> pause_timer_;
 };
 

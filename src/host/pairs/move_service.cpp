@@ -105,7 +105,24 @@ Task<Status> MoveService::prepare_and_move(Sides& sides, std::string name, PairI
   DiskMove move(pairs_, *sides[0], *sides[1], running_moves_.at(name), [&](Task<Status> task) {
     return run_interruptibly(std::move(task), sides, cancellation);
   });
-  co_return co_await move.run_move(name, cancellation);
+  copying_sides_.insert(&sides);
+  const Status status = co_await move.run_move(name, cancellation);
+  copying_sides_.erase(&sides);
+  co_return status;
+}
+
+Task<> MoveService::finish_moves() {
+  is_stop_requested_ = true;
+  const auto is_reachable = [this](const auto& side) {
+    return pairs_.get_pair(side->get_pair()->get_index()).is_reachable();
+  };
+  const auto can_finish = [&](const Sides* sides) {
+    return std::ranges::all_of(*sides, is_reachable);
+  };
+  for (const TimePoint deadline = loop_.get_time() + outage_timeout;
+       std::ranges::any_of(copying_sides_, can_finish) && loop_.get_time() < deadline;) {
+    co_await sleep_for(loop_, poll_interval);
+  }
 }
 
 Task<Result<SideHandle*>> MoveService::add_side(Sides& sides, PairIndex pair,
@@ -128,7 +145,7 @@ Task<Status> MoveService::run_interruptibly(Task<Status> task, const Sides& side
 
 Task<Status> MoveService::wait_for_interruption(const Sides& sides, Cancellation cancellation) {
   TimePoint reachable_time = loop_.get_time();
-  while (!pairs_.is_stopping()) {
+  while (!is_stop_requested_) {
     if (Status status = cancellation.check_caller(); !status) {
       co_return status;
     }
@@ -167,7 +184,7 @@ void MoveService::request_settlement(const std::string& name, PairIndex pair) {
 }
 
 Task<Status> MoveService::settle_until_done(std::string name, PairIndex pair) {
-  for (uint64_t retry_count = 0; !pairs_.is_stopping(); ++retry_count) {
+  for (uint64_t retry_count = 0; !is_stop_requested_; ++retry_count) {
     const Status status = co_await settle_move(name, pair, {});
     if (status) {
       break;

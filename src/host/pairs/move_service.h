@@ -19,6 +19,10 @@ class MoveService {
   Task<Result<MoveProgress>> move_disk(std::string name, PairIndex destination,
                                        Cancellation cancellation);
   Result<MoveProgress> get_progress(const std::string& name) const;
+  // Precedes a clean stop. Aborts the moves that have yet to commit, and waits until the clients of
+  // the others have resumed, because only then can the stop reserve their disks. It does not wait
+  // for an unavailable pair.
+  Task<> finish_moves();
   // Call it at the end of an epoch of any pair.
   void on_epoch_end() { changes_.notify_waiters(); }
 
@@ -47,6 +51,8 @@ class MoveService {
   EventLoop& loop_;
   nbd::ChangeNotifier changes_;
   std::map<std::string, MoveProgress> running_moves_;
+  std::set<const Sides*> copying_sides_;  // Of the running DiskMoves.
+  bool is_stop_requested_ = false;
   std::set<std::pair<std::string, PairIndex>> running_settlements_;
   const std::unique_ptr<Timer> collection_timer_;
   TaskScope tasks_;

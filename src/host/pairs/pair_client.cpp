@@ -5,6 +5,7 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "host/cache/crash/crash_drain.h"
+#include "host/disk/move/move_table.h"
 
 namespace fencevol {
 namespace {
@@ -54,7 +55,8 @@ void PairClient::leave_if_idle(Duration idle_timeout) {
   if (server_.is_in_use() || server_.is_reopening_disks() ||
       server_.get_stale_reporter().has_stale_attachments()) {
     last_use_time_ = now;
-  } else if (now - last_use_time_ >= idle_timeout) {
+  } else if (now - last_use_time_ >= idle_timeout &&
+             !(disks_ && disks_->get_moves()->has_running_tasks())) {
     tasks_.spawn(leave_idle_pair());
   }
 }
@@ -131,6 +133,7 @@ void PairClient::on_epoch_start(HostIdentity identity, std::shared_ptr<const Lea
                                 ViewPointer view) {
   log_info("{} is active under epoch {}", log_name_, identity.epoch);
   delegate_.on_epoch_start();
+  server_.get_registry().confirm_file(identity.epoch, /*is_own_epoch=*/true);
   volume_ = create_volume(context_, identity, std::move(lease), std::move(view));
   disks_ = create_disk_manager(context_, *volume_,
                                std::bind_front(&Delegate::claim_names, &delegate_, get_index()));
@@ -167,6 +170,10 @@ void PairClient::on_epoch_end() {
 
 void PairClient::on_any_view(const ViewPointer& view) {
   drain_view_ = is_draining_ ? view : nullptr;
+  if (const auto entry = std::ranges::find(view->hosts, context_.node.name, &HostEntry::name);
+      !volume_ && entry != view->hosts.end()) {
+    server_.get_registry().confirm_file(entry->get_last_started_epoch(), /*is_own_epoch=*/false);
+  }
   on_hold_state(view->is_host_held(context_.node.name));
 }
 

@@ -37,7 +37,13 @@ class PairClient final : private HostMemberObserver {
   void join_pair();
   // The drain of the crash log needs the views that join_pair() brings.
   bool is_draining() const { return is_draining_; }
-  // Leaves if nothing has used the pair for `idle_timeout`. Call it periodically.
+  // As that of the PairServer. The suspended clients of a pair that the host has left await
+  // nothing.
+  bool is_reopening_disks() const {
+    return member_ && !is_leaving_ && server_.is_reopening_disks();
+  }
+  // Leaves if nothing has used the pair for `idle_timeout`, once no merge or cleanup is running.
+  // Call it periodically.
   void leave_if_idle(Duration idle_timeout);
   // For the clean stop of the host. Leaves once nothing uses the pair. If `may_skip_leave` is set,
   // it does not wait for a pair that is unreachable and has no client on this host.

@@ -229,7 +229,7 @@ HostReadiness PairTable::get_readiness(std::optional<PairIndex> pair) const {
     for (const auto& client : pairs_) {
       HostReadiness part = client->get_readiness();
       stale_client_count += part.stale_client_count;
-      if (part.is_held || (!part.is_ready && client->get_server().is_reopening_disks())) {
+      if (part.is_held || (!part.is_ready && client->is_reopening_disks())) {
         is_blocked = true;
         readiness = std::move(part);
       } else if (part.is_ready && !readiness.is_ready && !is_blocked) {

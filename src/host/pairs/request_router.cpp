@@ -83,7 +83,16 @@ Task<Result<PairIndex>> RequestRouter::find_pair(std::string name, bool is_passi
 
 Task<Result<bool>> RequestRouter::claim_names(PairIndex own_pair, NameClaim claim) {
   Status status;
-  if (!claim.disk_names.empty()) {
+  std::map<PairIndex, std::vector<std::string>> candidates;
+  // The repetitions of a claim during an outage must not fill the filter.
+  if (pairs_.list_pairs().size() > 1 &&
+      std::ranges::any_of(pairs_.list_pairs(), [](const auto& pair) {
+        return pair->get_member() != nullptr && !pair->is_reachable();
+      })) {
+    status = co_await find_reachable_candidates(own_pair, claim, candidates);
+    candidates.clear();
+  }
+  if (status && !claim.disk_names.empty()) {
     // A closed pair refuses an addition, but no reset.
     NameFilterWriter& filter = pairs_.get_filter_writer(own_pair);
     Task<Status> change = claim.is_recovery
@@ -92,25 +101,48 @@ Task<Result<bool>> RequestRouter::claim_names(PairIndex own_pair, NameClaim clai
     status = co_await run_with_timeout(change_name_filter(std::move(change)), own_pair,
                                        /*ends_at_stop=*/false);
   }
-  std::map<PairIndex, std::vector<std::string>> candidates;
   if (status && (pairs_.list_pairs().size() > 1 || claim.disk_names.empty())) {
-    status = co_await run_with_timeout(find_other_candidates(own_pair, claim, candidates), own_pair,
-                                       /*ends_at_stop=*/false);
+    status = co_await find_reachable_candidates(own_pair, claim, candidates);
   }
-  if (status) {
-    candidates.erase(claim.source.value_or(own_pair));
-    std::vector<Task<Status>> checks;
-    checks.reserve(candidates.size());
-    for (const auto& [pair, matching_names] : candidates) {
-      // Waiting only for locks of higher pairs prevents deadlocks.
-      checks.push_back(check_names(pair, matching_names, /*may_wait=*/pair > own_pair));
-    }
-    status = co_await run_concurrently(std::move(checks));
+  if (!status) {
+    co_return forward_error(status);
   }
+  std::vector<Task<Status>> checks;
+  checks.reserve(candidates.size());
+  for (const auto& [pair, matching_names] : candidates) {
+    // Waiting only for locks of higher pairs prevents deadlocks.
+    checks.push_back(check_names(pair, matching_names, /*may_wait=*/pair > own_pair));
+  }
+  status = co_await run_concurrently(std::move(checks));
   if (!status && status.error().code == ErrorCode::busy) {
     co_return false;
   }
   co_return status.map([] { return true; });
+}
+
+// R3: during a wait for a pair, the caller's locks would block the claims of other names.
+Task<Status> RequestRouter::find_reachable_candidates(
+    PairIndex own_pair, const NameClaim& claim,
+    std::map<PairIndex, std::vector<std::string>>& candidates) {
+  Status status = co_await run_with_timeout(find_other_candidates(own_pair, claim, candidates),
+                                            own_pair, /*ends_at_stop=*/false);
+  candidates.erase(claim.source.value_or(own_pair));
+  if (!status || pairs_.is_stopping()) {
+    co_return status;
+  }
+  std::vector<PairIndex> unreachable_pairs;
+  for (const auto& [index, names] : candidates) {
+    if (to_integer(index) < pairs_.list_pairs().size() && !pairs_.get_pair(index).is_reachable()) {
+      pairs_.get_pair(index).join_pair();
+      unreachable_pairs.push_back(index);
+    }
+  }
+  if (unreachable_pairs.empty()) {
+    co_return Status();
+  }
+  Status refusal = make_refusal(describe_outage(unreachable_pairs));
+  refusal.error().code = ErrorCode::busy;
+  co_return cancellation_.check_caller().and_then([&refusal] { return refusal; });
 }
 
 Task<Status> RequestRouter::reset_name_filter(PairIndex pair) {

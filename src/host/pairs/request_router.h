@@ -24,7 +24,7 @@ class RequestRouter {
   // another pair has one of the names. The caller holds their NameLocks in `own_pair` until it has
   // inserted them, so of two concurrent creators at least one sees the other (models/names.pml,
   // models/name_filter.pml). If it returns false, the caller must release those locks and try
-  // again.
+  // again. So it does after ErrorCode::busy, which reports that such a pair is unavailable.
   Task<Result<bool>> claim_names(PairIndex own_pair, NameClaim claim);
   // For a caller that holds all creation locks of `pair`, and may insert any name.
   Task<Status> reset_name_filter(PairIndex pair);
@@ -45,6 +45,10 @@ class RequestRouter {
   Task<Status> change_name_filter(Task<Status> change);
   Task<Status> find_other_candidates(PairIndex own_pair, const NameClaim& claim,
                                      std::map<PairIndex, std::vector<std::string>>& candidates);
+  // Joins the pairs that may have a name of `claim`, and fails with ErrorCode::busy unless all of
+  // them are reachable.
+  Task<Status> find_reachable_candidates(PairIndex own_pair, const NameClaim& claim,
+                                         std::map<PairIndex, std::vector<std::string>>& candidates);
   Task<Status> store_pair(std::string name, bool is_passive, Result<nbd::DiskAddress>& result);
   Task<Status> search_pair(std::string name, bool is_passive, std::vector<PairIndex>& awaited_pairs,
                            Result<nbd::DiskAddress>& result);

@@ -42,7 +42,7 @@ std::optional<std::string> find_diverged_host(const View& view, const Evidence& 
 // would be misidentified as evidence.
 std::optional<std::string> find_verification_obstacle(const View& view) {
   for (const HostEntry& host : view.hosts) {
-    if (host.state == HostState::fencing || host.state == HostState::stopped) {
+    if (host.state == HostState::fencing) {
       return fmt::format("{} is not active, so the commits that it has seen are unknown",
                          host.name);
     }

@@ -163,11 +163,13 @@ void HostFencer::append_missing_records(const View& view) {
   }
 }
 
+// I23: the record follows every commit that the host has seen, so a forced log that has it needs no
+// answer of that host.
 void HostFencer::record_fences_of_stopped_hosts(const View& view) {
   for (uint32_t index = 0; index < view.hosts.size(); ++index) {
     const HostEntry& entry = view.hosts[index];
     const FenceHost record{HostId{index}, entry.get_last_started_epoch()};
-    if (entry.state == HostState::fenced && record.epoch != HostEpoch{} &&
+    if (!entry.has_epoch() && record.epoch != HostEpoch{} &&
         !log_.get_state().is_fenced(record.host, record.epoch)) {
       before_append_();
       log_.append({}, record, {});

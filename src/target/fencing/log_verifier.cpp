@@ -49,7 +49,7 @@ void LogVerifier::fill_report(const View& view, FencingReport& report) const {
           last_epoch == HostEpoch{} ||
           (state.is_fenced(host, last_epoch) &&
            (shard_ != metadata_shard || state.is_replayed(host, last_epoch)));
-      report.is_log_verified &= entry.state == HostState::fenced && has_all_writes;
+      report.is_log_verified &= !entry.has_epoch() && has_all_writes;
       continue;
     }
     const auto found = comparisons_.find(host);

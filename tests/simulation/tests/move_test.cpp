@@ -246,6 +246,7 @@ class MoveScenario : public testing::WithParamInterface<uint64_t>, public PairSc
 class FaultlessMoves : public MoveScenario {};
 class FaultyMoves : public MoveScenario {};
 class InterruptedCommits : public MoveScenario {};
+class InterruptedPlainCommits : public MoveScenario {};
 
 // The disk is in pair 0 and has an attached VM. Each test starts its own move.
 class SingleMove : public MoveScenario {
@@ -548,6 +549,43 @@ TEST_P(SingleMove, DiskStaysForAnOwnerWhoseHostHasJustJoined) {
   EXPECT_EQ(vm_count, 1);
 }
 
+// K1260.
+TEST_P(SingleMove, PendingSnapshotOfACrashedHostDoesNotPreventAMove) {
+  const size_t creator_index = (*workload.vm_host + 1) % host_count;
+  const CreateDisksRequest creation{{"closed"}, mebibyte, DiskPolicy::single_writer};
+  ASSERT_TRUE(simulator.run_task(send_request(creator_index, creation, PairIndex{})));
+  const uint64_t snapshot_count = named_counter<"snapshot.created">;
+  tasks.spawn(send_request(creator_index, CreateSnapshotsRequest{{"closed@pending"}}),
+              [](const auto&) {});
+  ASSERT_TRUE(
+      simulator.run_until([&] { return named_counter<"snapshot.created"> > snapshot_count; }, 10s));
+  ClusterNode& creator = cluster.get_node(Role::host, creator_index);
+  faults.record_disruption(creator, 120s);
+  creator.machine.cut_power();
+  const auto result =
+      simulator.run_task(send_request(*workload.vm_host, MoveDiskRequest{"closed", destination}));
+  EXPECT_TRUE(result) << result.error().message;
+}
+
+// K1260.
+TEST_P(SingleMove, CopyOfACrashedMoverDoesNotKeepTheName) {
+  const size_t mover_index = (*workload.vm_host + 1) % host_count;
+  const CreateDisksRequest creation{{"closed"}, mebibyte, DiskPolicy::single_writer};
+  ASSERT_TRUE(simulator.run_task(send_request(mover_index, creation, PairIndex{})));
+  const uint64_t copy_count = named_counter<"move.copy_started">;
+  tasks.spawn(send_request(mover_index, MoveDiskRequest{"closed", destination}),
+              [](const auto&) {});
+  ASSERT_TRUE(
+      simulator.run_until([&] { return named_counter<"move.copy_started"> > copy_count; }, 10s));
+  ClusterNode& mover = cluster.get_node(Role::host, mover_index);
+  faults.record_disruption(mover, 120s);
+  mover.machine.cut_power();
+  const size_t host = *workload.vm_host;
+  ASSERT_TRUE(simulator.run_task(send_request(host, DeleteDisksRequest{{"closed"}}, PairIndex{})));
+  const auto result = simulator.run_task(send_request(host, creation, PairIndex{}));
+  EXPECT_TRUE(result) << result.error().message;
+}
+
 // K960.
 TEST_P(SingleMove, SettlementSurvivesAFenceInTheSourcePair) {
   const size_t mover_index = (*workload.vm_host + 1) % host_count;
@@ -640,6 +678,12 @@ TEST_P(InterruptedCommits, AttachmentResumesInThePairOfItsDisk) {
     faults.record_disruption(host, 5s);
     seed % 3 == 1 ? host.process->kill_process() : cluster.request_stop(host);
     ASSERT_TRUE(simulator.run_until([&] { return !host.is_running(); }, 10s));
+    // K1009.
+    if (seed % 3 != 1) {
+      const size_t other_host = (*workload.vm_host + 1) % host_count;
+      ASSERT_FALSE(simulator.run_task(send_request(other_host, DeleteDisksRequest{{disk_name}})))
+          << "at a delay of " << delay / 1us << " us";
+    }
     cluster.start_node(host);
     ASSERT_TRUE(
         simulator.run_until([&] { return connection_count > earlier_connection_count; }, 60s));
@@ -650,6 +694,29 @@ TEST_P(InterruptedCommits, AttachmentResumesInThePairOfItsDisk) {
   EXPECT_TRUE(seed % 3 != 1 || named_counter<"move.attachment_followed"> > followed_count);
 }
 
+// K1260: a client that has outlasted the crash also has a record in the other pair.
+TEST_P(InterruptedPlainCommits, DiskKeepsMovingAfterACrash) {
+  const std::atomic<uint64_t>& commit_count = named_counter<"move.commit_started">;
+  for (Duration delay = 1us; delay < 10ms; delay = delay * 3 / 2 + 100us) {
+    const uint64_t earlier_count = commit_count;
+    ASSERT_TRUE(simulator.run_until([&] { return commit_count > earlier_count; }, 60s));
+    simulator.run_for(delay);
+    ClusterNode& host = cluster.get_node(Role::host, *workload.vm_host);
+    faults.record_disruption(host, 5s);
+    host.process->kill_process();
+    cluster.start_node(host);
+    simulator.run_for(2s);
+    for (uint32_t index = 0; index < pair_count; ++index) {
+      const auto result = simulator.run_task(
+          send_request(*workload.vm_host, MoveDiskRequest{disk_name, PairIndex{index}}));
+      ASSERT_TRUE(result || result.error().message.find("is stale in pair") == std::string::npos)
+          << result.error().message;
+    }
+  }
+  stop_and_check();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedPlainCommits, testing::Values(3));
 INSTANTIATE_TEST_SUITE_P(Seeds, SingleMove, testing::Values(1, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, RolledBackMove, testing::Values(2, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, OldDestination, testing::Values(2, 3));

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "host/host_admin.h"
-#include "known_bugs/known_bug.h"
 #include "runtime/loop/concurrency.h"
 #include "simulation/tests/pair_scenario.h"
 
@@ -302,9 +301,11 @@ TEST_F(PairRouting, IdleHostStaysOnlyInItsHomePairAndRejoinsAtTheNextOpen) {
   EXPECT_EQ(get_host(0).process->get_loops().size(), 2);
 }
 
+// K968.
 TEST_F(PairRouting, ForceThatLosesNothingIsNoRollbackAfterAnIdleLeave) {
   SimulatedCluster& pair = cluster.get_pair(1);
-  ASSERT_EQ(save_blocks(open_client(0, 1)), Outcome::success);
+  Client& client = open_client(0, 1);
+  ASSERT_EQ(save_blocks(client), Outcome::success);
   simulator.run_for(62s);
   ClusterNode& target = cluster.get_node(Role::target, targets_per_pair);
   target.machine.cut_power();
@@ -316,8 +317,61 @@ TEST_F(PairRouting, ForceThatLosesNothingIsNoRollbackAfterAnIdleLeave) {
       force_primary(pair.get_controller_loop(), pair.get_config(), target.get_name()));
   ASSERT_TRUE(shards) << shards.error().message;
   simulator.run_for(10s);
-  expect_bug("K968", !pair.get_history().rollbacks.empty(),
-             "a running host that has left the pair counts as one that cannot answer");
+  EXPECT_TRUE(pair.get_history().rollbacks.empty());
+  EXPECT_EQ(save_blocks(client), Outcome::success);
+}
+
+TEST_F(PairRouting, ForceThatLosesTheWriteOfAHostThatHasLeftIsARollback) {
+  const size_t index = (compute_name_hash("host-1") % pair_count + 1) % pair_count;
+  SimulatedCluster& pair = cluster.get_pair(index);
+  ClusterNode& target = cluster.get_node(Role::target, index * targets_per_pair);
+  Client& idle_client = open_client(0, index);
+  Client& writer = open_client(1, index);
+  ASSERT_EQ(save_blocks(idle_client), Outcome::success);
+  target.machine.cut_power();
+  ASSERT_EQ(save_blocks(writer), Outcome::success);
+  writer.get_process().kill_process();
+  simulator.run_for(65s);
+  ASSERT_EQ(pair.get_observer().get_view().hosts.at(1).state, HostState::stopped);
+  cluster.get_node(Role::target, index * targets_per_pair + 1).machine.cut_power();
+  cluster.start_node(target);
+  simulator.run_for(4s);
+  pair.get_observer().allow_rollback(never);
+  ASSERT_TRUE(simulator.run_task(
+      force_primary(pair.get_controller_loop(), pair.get_config(), target.get_name())));
+  simulator.run_for(10s);
+  EXPECT_FALSE(pair.get_history().rollbacks.empty());
+}
+
+// K968.
+TEST_F(PairRouting, HostStaysReadyAfterItHasLeftThePairOfAReleasedClient) {
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    open_client(0, pair);
+  }
+  stop_host(0);
+  cluster.start_node(get_host(0));
+  simulator.run_for(2s);
+  for (const char* name : {"pair-0-disk-0", "pair-1-disk-0", "pair-2-disk-0"}) {
+    ASSERT_TRUE(simulator.run_task(send_request(0, ReleaseDiskRequest{name})));
+  }
+  simulator.run_for(65s);
+  ASSERT_EQ(count_memberships(0, HostState::active), 1);
+  EXPECT_TRUE(simulator.run_task(send_request(0, HostReadinessRequest{})).value().is_ready);
+}
+
+// K969.
+TEST_F(PairRouting, CreationThatWaitsForADeadPairBlocksNoOtherName) {
+  kill_pair(1);
+  simulator.run_for(2s);
+  CreateDisksRequest request{{"pair-1-disk-0"}, mebibyte};
+  while (request.names.size() < 1000) {
+    request.names.push_back(fmt::format("name-{}", request.names.size()));
+  }
+  TaskScope tasks;
+  tasks.spawn(send_request(0, request, PairIndex{}), [](const auto&) {});
+  simulator.run_for(1s);
+  ASSERT_TRUE(create_disk("name-1", 0));
+  EXPECT_FALSE(tasks.is_empty());
 }
 
 TEST_F(PairRouting, OpenDuringALeaveWaitsForTheNextMembership) {

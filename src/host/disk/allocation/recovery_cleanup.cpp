@@ -1,5 +1,6 @@
 #include "host/disk/allocation/recovery_cleanup.h"
 
+#include "base/counters.h"
 #include "base/log.h"
 
 namespace fencevol {
@@ -28,7 +29,15 @@ Task<> RecoveryCleanup::run_cleanup() {
   if (std::exchange(epoch_sum_, epoch_sum) != epoch_sum) {
     call_count_ = 0;
     is_finished_ = false;
+    skipped_ids_.clear();
     completion_lock_.release();
+  }
+  // A move or a merge can hold a lock for hours, so only a free lock causes another scan.
+  if (is_finished_ && !skipped_ids_.empty() && co_await has_unlocked_disk()) {
+    const std::set<uint64_t> earlier_ids = skipped_ids_;
+    if (!co_await clean_up_ended_epochs()) {
+      skipped_ids_.insert(earlier_ids.begin(), earlier_ids.end());
+    }
   }
   if (is_finished_ || call_count_++ < rank * calls_per_rank) {
     co_return;
@@ -46,6 +55,15 @@ Task<> RecoveryCleanup::run_cleanup() {
     const AdvisoryLock exclusive_lock = make_completion_lock(epoch_sum, LockMode::exclusive);
     co_await completion_lock_.acquire(volume_, exclusive_lock, false);
   }
+}
+
+Task<bool> RecoveryCleanup::has_unlocked_disk() {
+  for (const uint64_t id : skipped_ids_) {
+    if (AdvisoryLockGuard lock; co_await lock.acquire(volume_, make_maintenance_lock(id), false)) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 Task<bool> RecoveryCleanup::clean_up_ended_epochs() {
@@ -70,7 +88,9 @@ Task<bool> RecoveryCleanup::clean_up_ended_epochs() {
       }
     }
   }
-  const Status status = co_await maintenance_.finish_interrupted_cleanups();
+  increment_counter<"disk.cleanup_scanned">();
+  skipped_ids_.clear();
+  const Status status = co_await maintenance_.finish_interrupted_cleanups(skipped_ids_);
   if (is_unavailable(status) || (!status && status.error().code == ErrorCode::busy)) {
     co_return false;
   }

@@ -20,6 +20,8 @@ class RecoveryCleanup {
  private:
   // Returns false if it must be called again.
   Task<bool> clean_up_ended_epochs();
+  // Whether the maintenance lock of one of `skipped_ids_` is free.
+  Task<bool> has_unlocked_disk();
 
   Volume& volume_;
   Reservations& reservations_;
@@ -28,6 +30,8 @@ class RecoveryCleanup {
   uint64_t epoch_sum_ = 0;   // Over all hosts, so it changes whenever an epoch ends.
   uint64_t call_count_ = 0;  // Since that change.
   bool is_finished_ = false;
+  // The disks whose locks were taken. This host remains responsible for them, also once finished.
+  std::set<uint64_t> skipped_ids_;
   AdvisoryLockGuard completion_lock_;  // Shows the other hosts that this one has finished.
 };
 

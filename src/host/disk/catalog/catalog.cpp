@@ -155,9 +155,12 @@ Task<Result<std::vector<CatalogEntry>>> Catalog::list_entries_with_other_pairs(
     Cancellation cancellation) {
   AdvisoryLockGuard lock;
   if (cancellation.probe_caller) {
-    co_await lock.acquire(store_.get_volume(), departure_resource, LockMode::shared, true);
-    const Status status = co_await await_callback<Status>(
-        [&](auto done) { cancellation.probe_caller(std::move(done)); });
+    const AdvisoryLock departure_lock{.resource = departure_resource, .mode = LockMode::shared};
+    Status status = co_await store_.acquire_lock(lock, departure_lock, cancellation);
+    if (status) {
+      status = co_await await_callback<Status>(
+          [&](auto done) { cancellation.probe_caller(std::move(done)); });
+    }
     if (!status) {
       co_return forward_error(status);
     }

@@ -17,6 +17,8 @@ namespace {
 constexpr size_t delete_concurrency = 64;
 constexpr Duration departure_poll_interval = 2ms;
 constexpr Duration reservation_poll_interval = 50ms;
+// A request for several disks waits this long for one lock while it holds others.
+constexpr Duration nested_lock_timeout = 1s;
 
 uint64_t round_up(uint64_t value, uint64_t alignment) {
   return divide_round_up(value, alignment) * alignment;
@@ -132,7 +134,7 @@ Task<Status> DiskMaintenance::delete_disks(std::vector<std::string> names,
 Task<Status> DiskMaintenance::delete_disk(std::string name, Cancellation cancellation,
                                           std::set<uint64_t>& owner_ids) {
   AdvisoryLockGuard lock;
-  const Result<CatalogEntry> entry = co_await lock_disk(lock, std::move(name));
+  const Result<CatalogEntry> entry = co_await lock_disk(lock, std::move(name), cancellation);
   if (!entry) {
     co_return forward_error(entry);
   }
@@ -149,7 +151,7 @@ Task<Status> DiskMaintenance::resize_disk(std::string name, uint64_t size, bool 
     co_return status;
   }
   AdvisoryLockGuard lock;
-  Result<CatalogEntry> entry = co_await lock_disk(lock, std::move(name));
+  Result<CatalogEntry> entry = co_await lock_disk(lock, std::move(name), cancellation);
   if (!entry) {
     co_return forward_error(entry);
   }
@@ -230,7 +232,7 @@ Task<Status> DiskMaintenance::rename_disk(std::string name, std::string new_name
     co_return status;
   }
   AdvisoryLockGuard disk_lock;
-  const Result<CatalogEntry> entry = co_await lock_disk(disk_lock, std::move(name));
+  const Result<CatalogEntry> entry = co_await lock_disk(disk_lock, std::move(name), cancellation);
   if (!entry) {
     co_return forward_error(entry);
   }
@@ -273,7 +275,7 @@ Task<Status> DiskMaintenance::assign_name(CatalogEntry entry, std::string new_na
 Task<Status> DiskMaintenance::set_policy(std::string name, DiskSettings settings,
                                          Cancellation cancellation) {
   AdvisoryLockGuard disk_lock;
-  const Result<CatalogEntry> entry = co_await lock_disk(disk_lock, std::move(name));
+  const Result<CatalogEntry> entry = co_await lock_disk(disk_lock, std::move(name), cancellation);
   if (!entry) {
     co_return forward_error(entry);
   }
@@ -296,7 +298,7 @@ Task<Status> DiskMaintenance::set_policy(std::string name, DiskSettings settings
 Task<Result<uint64_t>> DiskMaintenance::set_limits(std::string name, DiskLimitsChange change,
                                                    Cancellation cancellation) {
   AdvisoryLockGuard disk_lock;
-  const Result<CatalogEntry> entry = co_await lock_disk(disk_lock, std::move(name));
+  const Result<CatalogEntry> entry = co_await lock_disk(disk_lock, std::move(name), cancellation);
   if (!entry) {
     co_return forward_error(entry);
   }
@@ -316,7 +318,7 @@ Task<Result<uint64_t>> DiskMaintenance::set_limits(std::string name, DiskLimitsC
   });
 }
 
-Task<Status> DiskMaintenance::finish_interrupted_cleanups() {
+Task<Status> DiskMaintenance::finish_interrupted_cleanups(std::set<uint64_t>& skipped_ids) {
   const Result<std::vector<CatalogEntry>> entries = co_await catalog_.list_entries();
   if (!entries) {
     co_return forward_error(entries);
@@ -330,8 +332,8 @@ Task<Status> DiskMaintenance::finish_interrupted_cleanups() {
       continue;
     }
     AdvisoryLockGuard lock;
-    if (!co_await acquire_lock(lock, listed.id, false)) {
-      result = make_error(ErrorCode::busy, "another host is cleaning up disk '{}'", listed.name);
+    if (!co_await lock.acquire(store_.get_volume(), make_maintenance_lock(listed.id), false)) {
+      skipped_ids.insert(listed.id);
       continue;
     }
     Result<CatalogEntry> entry = co_await catalog_.reload_entry(listed);
@@ -344,26 +346,55 @@ Task<Status> DiskMaintenance::finish_interrupted_cleanups() {
       result = status;
     }
   }
-  Status collection_status = co_await collector_.collect_all_layers(*entries);
+  Status collection_status = co_await collector_.collect_all_layers(*entries, skipped_ids);
   co_return result.and_then([&] { return collection_status; });
 }
 
-Task<bool> DiskMaintenance::acquire_lock(AdvisoryLockGuard& lock, uint64_t disk_id, bool wait) {
-  return lock.acquire(store_.get_volume(), get_maintenance_resource(disk_id), LockMode::exclusive,
-                      wait);
+// I11: the locks are taken by ascending id. The timeout ends any deadlock with the lock that a
+// repetition takes first.
+Task<Status> DiskMaintenance::acquire_locks(std::map<uint64_t, AdvisoryLockGuard*> locks,
+                                            Cancellation cancellation) {
+  EventLoop& loop = store_.get_context().loop;
+  for (auto first = locks.begin(); first != locks.end();) {
+    if (Status status = co_await store_.acquire_lock(
+            *first->second, make_maintenance_lock(first->first), cancellation);
+        !status) {
+      co_return status;
+    }
+    auto next = locks.begin();
+    for (; next != locks.end(); ++next) {
+      const Cancellation timeout{[&loop, deadline = loop.get_time() + nested_lock_timeout] {
+        return loop.get_time() >= deadline;
+      }};
+      if (next == first) {
+        continue;
+      }
+      if (!co_await store_.acquire_lock(*next->second, make_maintenance_lock(next->first),
+                                        timeout)) {
+        std::ranges::for_each(locks, [](const auto& lock) { lock.second->release(); });
+        break;
+      }
+    }
+    first = next;
+  }
+  co_return {};
 }
 
-Task<Result<CatalogEntry>> DiskMaintenance::lock_disk(AdvisoryLockGuard& lock, std::string name) {
+Task<Result<CatalogEntry>> DiskMaintenance::lock_disk(AdvisoryLockGuard& lock, std::string name,
+                                                      Cancellation cancellation) {
   Result<CatalogEntry> entry = co_await catalog_.find_entry(name);
   if (!entry) {
     co_return entry;
   }
-  co_return co_await lock_entry(lock, *entry);
+  if (const Status status =
+          co_await store_.acquire_lock(lock, make_maintenance_lock(entry->id), cancellation);
+      !status) {
+    co_return forward_error(status);
+  }
+  co_return co_await reload_locked_entry(*entry);
 }
 
-Task<Result<CatalogEntry>> DiskMaintenance::lock_entry(AdvisoryLockGuard& lock,
-                                                       CatalogEntry listed) {
-  co_await acquire_lock(lock, listed.id, true);
+Task<Result<CatalogEntry>> DiskMaintenance::reload_locked_entry(CatalogEntry listed) {
   Result<CatalogEntry> entry = co_await catalog_.reload_entry(listed);
   if (has_left_pair(listed, entry)) {
     co_return make_moved_disk_error(listed.name);
@@ -500,6 +531,9 @@ Task<Status> DiskMaintenance::delete_unsettled_entry(CatalogEntry entry) {
          !co_await departure_lock.acquire(
              store_.get_volume(), {departure_resource, entry.id, entry.id + 1, LockMode::exclusive},
              false)) {
+    if (Status status = cleanup_cancellation_.check_caller(); !status) {
+      co_return status;
+    }
     co_await await_callback([this](auto done) {
       store_.get_volume().probe_holders(departure_resource, std::move(done));
     });

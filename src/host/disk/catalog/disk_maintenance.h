@@ -48,16 +48,23 @@ class DiskMaintenance {
   // Returns the disk's id. The caller announces the change.
   Task<Result<uint64_t>> set_limits(std::string name, DiskLimitsChange change,
                                     Cancellation cancellation);
-  // Fails with ErrorCode::busy if the maintenance lock of a disk that needs a cleanup is taken.
-  Task<Status> finish_interrupted_cleanups();
+  // Skips each disk that needs a cleanup but whose maintenance lock is taken, and adds its id to
+  // `skipped_ids`.
+  Task<Status> finish_interrupted_cleanups(std::set<uint64_t>& skipped_ids);
   Status validate_size(uint64_t size) const;
   // Returns the names of the unsettled entries that it has found since the previous call.
   std::set<std::string> take_unsettled_names() { return std::exchange(unsettled_names_, {}); }
   // Takes the disk's maintenance lock, and returns its entry with no cleanup pending.
-  Task<Result<CatalogEntry>> lock_disk(AdvisoryLockGuard& lock, std::string name);
-  Task<Result<CatalogEntry>> lock_entry(AdvisoryLockGuard& lock, CatalogEntry listed);
+  Task<Result<CatalogEntry>> lock_disk(AdvisoryLockGuard& lock, std::string name,
+                                       Cancellation cancellation);
+  // Takes the maintenance locks of the disks whose ids are the keys. While it waits for one that is
+  // held for long, it holds none of the others.
+  Task<Status> acquire_locks(std::map<uint64_t, AdvisoryLockGuard*> locks,
+                             Cancellation cancellation);
 
   // These, and the private ones that take an entry, require the disk's maintenance lock.
+  // Returns the current entry of `listed`, with no cleanup pending.
+  Task<Result<CatalogEntry>> reload_locked_entry(CatalogEntry listed);
   // Takes the open lock of a disk or a snapshot exclusively, or fails with ErrorCode::busy if that
   // is open or reserved.
   Task<Status> exclude_clients(AdvisoryLockGuard& open_lock, uint64_t id, std::string name);
@@ -73,7 +80,6 @@ class DiskMaintenance {
   // Adds the id of a layered disk to `owner_ids`, whose layers the caller then collects.
   Task<Status> delete_disk(std::string name, Cancellation cancellation,
                            std::set<uint64_t>& owner_ids);
-  Task<bool> acquire_lock(AdvisoryLockGuard& lock, uint64_t disk_id, bool wait);
 
   Task<Result<CatalogEntry>> read_head(CatalogEntry entry);
   Task<Status> grow_disk(CatalogEntry entry, uint64_t size);

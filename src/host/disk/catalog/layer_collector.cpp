@@ -1,7 +1,5 @@
 #include "host/disk/catalog/layer_collector.h"
 
-#include <list>
-
 #include "base/counters.h"
 #include "base/log.h"
 #include "host/disk/redundancy.h"
@@ -63,7 +61,8 @@ Task<Status> discard_layer_range(DiskIo& io, uint64_t layer_id, uint64_t begin, 
   co_return status;
 }
 
-Task<Status> LayerCollector::collect_all_layers(const std::vector<CatalogEntry>& entries) {
+Task<Status> LayerCollector::collect_all_layers(const std::vector<CatalogEntry>& entries,
+                                                std::set<uint64_t>& skipped_ids) {
   const LayerGraph graph(entries);
   std::set<uint64_t> owner_ids;
   for (const CatalogEntry& entry : entries) {
@@ -72,7 +71,7 @@ Task<Status> LayerCollector::collect_all_layers(const std::vector<CatalogEntry>&
       owner_ids.insert(entry.get_owner_id());
     }
   }
-  return collect_layers(std::move(owner_ids), /*may_wait=*/false);
+  return collect_layers(std::move(owner_ids), &skipped_ids);
 }
 
 Task<> LayerCollector::resume_deferred_merges() {
@@ -84,34 +83,65 @@ Task<> LayerCollector::resume_deferred_merges() {
   }
   increment_counter<"snapshot.merge_resumed">();
   const std::set<uint64_t> owner_ids = std::exchange(deferred_owner_ids_, {});
-  const Status status = co_await collect_layers(owner_ids, /*may_wait=*/false);
-  if (is_unavailable(status) || (!status && status.error().code == ErrorCode::busy)) {
+  const Status status = co_await collect_layers(owner_ids, &deferred_owner_ids_);
+  if (is_unavailable(status)) {
     deferred_owner_ids_.insert(owner_ids.begin(), owner_ids.end());
   }
 }
 
-// Only the holder of an owner's lock adds a reference to one of its layers, so the scan finds all.
-Task<Status> LayerCollector::collect_layers(std::set<uint64_t> owner_ids, bool may_wait) {
-  Status result;
-  while (!owner_ids.empty()) {
-    std::list<AdvisoryLockGuard> locks;
-    std::vector<uint64_t> locked_ids;
+// A move or a merge can hold a lock for hours, so no other lock is held during a wait.
+Task<Status> LayerCollector::lock_owners(std::set<uint64_t>& owner_ids, OwnerLocks& locks,
+                                         bool may_wait) {
+  if (owner_ids.size() > 1 || !may_wait) {
     for (const uint64_t id : std::exchange(owner_ids, {})) {
-      if (co_await locks.emplace_back().acquire(context_.store.get_volume(),
-                                                get_maintenance_resource(id), LockMode::exclusive,
-                                                may_wait)) {
-        locked_ids.push_back(id);
-      } else {
-        result = make_error(ErrorCode::busy, "another host is changing the layers of disk {}", id);
+      if (!co_await locks[id].acquire(context_.store.get_volume(), make_maintenance_lock(id),
+                                      false)) {
+        locks.erase(id);
+        owner_ids.insert(id);
       }
     }
+  }
+  if (!locks.empty() || !may_wait) {
+    co_return {};
+  }
+  // The caller's change is committed, so the wait outlasts that caller.
+  const uint64_t id = owner_ids.extract(owner_ids.begin()).value();
+  co_return co_await context_.store.acquire_lock(locks[id], make_maintenance_lock(id),
+                                                 no_cancellation);
+}
+
+Task<Status> LayerCollector::collect_and_unlock(LayerGraph& graph, OwnerLocks::value_type& owner,
+                                                std::set<uint64_t>& template_ids) {
+  Status status = co_await collect_owner(graph, owner.first, template_ids);
+  owner.second.release();
+  co_return status;
+}
+
+// Only the holder of an owner's lock adds a reference to one of its layers, so the scan finds all.
+Task<Status> LayerCollector::collect_layers(std::set<uint64_t> owner_ids,
+                                            std::set<uint64_t>* skipped_ids) {
+  Status result;
+  while (!owner_ids.empty()) {
+    OwnerLocks locks;
+    if (Status status = co_await lock_owners(owner_ids, locks, skipped_ids == nullptr); !status) {
+      co_return status;
+    }
+    if (skipped_ids != nullptr) {
+      skipped_ids->merge(std::exchange(owner_ids, {}));
+    }
+    if (locks.empty()) {
+      break;
+    }
+    std::vector<uint64_t> locked_ids;
+    std::ranges::transform(locks, std::back_inserter(locked_ids), &OwnerLocks::value_type::first);
     LayerGraph graph;
     if (Status status = co_await scan_limiter_.run_task(scan_layers(locked_ids, graph)); !status) {
       co_return status;
     }
     std::vector<Status> statuses(locked_ids.size());
     std::ignore = co_await for_each_index(statuses.size(), owner_concurrency, [&](uint64_t index) {
-      return store_result(collect_owner(graph, locked_ids[index], owner_ids), statuses[index]);
+      return store_result(collect_and_unlock(graph, *locks.find(locked_ids[index]), owner_ids),
+                          statuses[index]);
     });
     if (const auto failure = std::ranges::find_if(statuses, std::logical_not());
         failure != statuses.end()) {

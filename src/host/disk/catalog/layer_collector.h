@@ -12,6 +12,10 @@ namespace fencevol {
 Task<Status> discard_layer_range(DiskIo& io, uint64_t layer_id, uint64_t begin, uint64_t end,
                                  const Cancellation& cancellation = no_cancellation);
 
+inline AdvisoryLock make_maintenance_lock(uint64_t disk_id) {
+  return {.resource = get_maintenance_resource(disk_id), .mode = LockMode::exclusive};
+}
+
 class LayerCollector {
  public:
   LayerCollector(const LayerContext& context, ForeignData& foreign_data)
@@ -20,16 +24,25 @@ class LayerCollector {
   // Also collects the templates that the owners no longer need. The caller holds no maintenance
   // lock. A merge that fails is only logged: it leaves every name intact, and is repeated later.
   Task<Status> collect_layers(std::set<uint64_t> owner_ids) {
-    return collect_layers(std::move(owner_ids), /*may_wait=*/true);
+    return collect_layers(std::move(owner_ids), /*skipped_ids=*/nullptr);
   }
-  // The same for every owner that `entries` shows to need it. Fails with ErrorCode::busy if the
-  // maintenance lock of one is taken.
-  Task<Status> collect_all_layers(const std::vector<CatalogEntry>& entries);
+  // The same for every owner that `entries` shows to need it. It skips those whose maintenance
+  // lock is taken, and adds their ids to `skipped_ids`.
+  Task<Status> collect_all_layers(const std::vector<CatalogEntry>& entries,
+                                  std::set<uint64_t>& skipped_ids);
   // Call it periodically. Repeats the merges that have lacked the evidence of I26.
   Task<> resume_deferred_merges();
 
  private:
-  Task<Status> collect_layers(std::set<uint64_t> owner_ids, bool may_wait);
+  using OwnerLocks = std::map<uint64_t, AdvisoryLockGuard>;
+
+  // Without `skipped_ids`, it waits for the locks that are taken.
+  Task<Status> collect_layers(std::set<uint64_t> owner_ids, std::set<uint64_t>* skipped_ids);
+  // Moves the ids whose locks are free from `owner_ids` to `locks`. With `may_wait`, and if there
+  // is none, it waits for one.
+  Task<Status> lock_owners(std::set<uint64_t>& owner_ids, OwnerLocks& locks, bool may_wait);
+  Task<Status> collect_and_unlock(LayerGraph& graph, OwnerLocks::value_type& owner,
+                                  std::set<uint64_t>& template_ids);
   // Sets `graph` to the part of the catalog that concerns `owner_ids`.
   Task<Status> scan_layers(const std::vector<uint64_t>& owner_ids, LayerGraph& graph);
   // These require the owner's maintenance lock, and keep `graph` current.

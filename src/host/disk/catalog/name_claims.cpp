@@ -9,6 +9,7 @@ namespace fencevol {
 namespace {
 
 constexpr Backoff claim_backoff{2ms, 256ms};
+constexpr Duration outage_timeout = 10s;
 
 // Its ranges are catalog buckets. The creators of snapshots share it, because their disks'
 // maintenance locks exclude one another. No disk has this id.
@@ -26,16 +27,19 @@ AdvisoryLock make_creation_lock(const std::vector<std::string>& names) {
 }
 
 Task<Status> NameClaims::claim_names(NameLocks& locks, NameClaim claim, Cancellation cancellation) {
+  const TimePoint start_time = store_.get_context().loop.get_time();
   for (uint64_t retry_count = 0;; ++retry_count) {
-    co_await acquire_locks(locks, claim, LockMode::exclusive, /*may_wait=*/true);
-    Status status = co_await check_own_pair(claim.disk_names);
+    Status status = co_await acquire_locks(locks, claim, LockMode::exclusive, &cancellation);
+    if (status) {
+      status = co_await check_own_pair(claim.disk_names);
+    }
     if (status) {
       status = co_await check_own_pair(claim.snapshot_names);
     }
     if (!status) {
       co_return status;
     }
-    const Result<bool> is_claimed = co_await claim_in_other_pairs(claim, cancellation);
+    const Result<bool> is_claimed = co_await try_other_pairs(claim, cancellation, start_time);
     if (!is_claimed || *is_claimed) {
       co_return is_claimed.map([](bool) {});
     }
@@ -44,11 +48,21 @@ Task<Status> NameClaims::claim_names(NameLocks& locks, NameClaim claim, Cancella
   }
 }
 
-Task<Result<bool>> NameClaims::claim_in_other_pairs(NameClaim claim, Cancellation cancellation) {
+Task<Result<bool>> NameClaims::try_other_pairs(NameClaim claim, Cancellation cancellation,
+                                               TimePoint start_time) {
   if (!check_other_pairs_) {
     co_return true;
   }
-  co_return co_await check_other_pairs_(std::move(claim), std::move(cancellation));
+  Result<bool> is_claimed = co_await check_other_pairs_(std::move(claim), std::move(cancellation));
+  if (is_claimed || is_claimed.error().code != ErrorCode::busy) {
+    co_return is_claimed;
+  }
+  is_claimed.error().code = ErrorCode::unavailable;
+  co_return store_.get_context().loop.get_time() - start_time < outage_timeout ? false : is_claimed;
+}
+
+Task<Result<bool>> NameClaims::claim_in_other_pairs(NameClaim claim, Cancellation cancellation) {
+  return try_other_pairs(std::move(claim), std::move(cancellation), repair_start_time_);
 }
 
 Task<> NameClaims::wait_for_retry(uint64_t retry_count) {
@@ -60,12 +74,13 @@ Task<> NameClaims::wait_for_retry(uint64_t retry_count) {
 Task<Status> NameClaims::check_names_are_free(std::vector<std::string> names, bool may_wait) {
   const NameClaim claim{.disk_names = std::move(names)};
   NameLocks locks;
-  Task<bool> acquisition = claim.disk_names.empty()
-                               ? locks.creation_lock.acquire(store_.get_volume(), creation_resource,
-                                                             LockMode::shared, may_wait)
-                               : acquire_locks(locks, claim, LockMode::shared, may_wait);
-  if (!co_await acquisition) {
-    co_return make_error(ErrorCode::busy, "another request holds a creation lock");
+  const Cancellation* cancellation = may_wait ? &no_cancellation : nullptr;
+  const AdvisoryLock all_buckets{.resource = creation_resource, .mode = LockMode::shared};
+  Task<Status> acquisition = claim.disk_names.empty()
+                                 ? acquire_lock(locks.creation_lock, all_buckets, cancellation)
+                                 : acquire_locks(locks, claim, LockMode::shared, cancellation);
+  if (Status status = co_await acquisition; !status) {
+    co_return status;
   }
   const Status status = co_await check_own_pair(claim.disk_names);
   // A crash could otherwise undo a deletion or a rename that this host has seen in its cache.
@@ -73,8 +88,19 @@ Task<Status> NameClaims::check_names_are_free(std::vector<std::string> names, bo
   co_return status;
 }
 
-Task<bool> NameClaims::acquire_locks(NameLocks& locks, const NameClaim& claim,
-                                     LockMode creation_mode, bool may_wait) {
+Task<Status> NameClaims::acquire_lock(AdvisoryLockGuard& guard, AdvisoryLock lock,
+                                      const Cancellation* cancellation) {
+  if (cancellation != nullptr) {
+    co_return co_await store_.acquire_lock(guard, lock, *cancellation);
+  }
+  if (!co_await guard.acquire(store_.get_volume(), lock, /*wait=*/false)) {
+    co_return make_error(ErrorCode::busy, "another request holds a creation lock");
+  }
+  co_return {};
+}
+
+Task<Status> NameClaims::acquire_locks(NameLocks& locks, const NameClaim& claim,
+                                       LockMode creation_mode, const Cancellation* cancellation) {
   std::vector<std::string> names = claim.snapshot_names;
   std::ranges::copy_if(claim.disk_names, std::back_inserter(names), [](const std::string& name) {
     return parse_snapshot_name(name).has_value();
@@ -83,16 +109,17 @@ Task<bool> NameClaims::acquire_locks(NameLocks& locks, const NameClaim& claim,
     AdvisoryLock lock = make_creation_lock(names);
     lock.resource = snapshot_name_resource;
     lock.mode = names == claim.snapshot_names ? LockMode::shared : LockMode::exclusive;
-    if (!co_await locks.snapshot_name_lock.acquire(store_.get_volume(), lock, may_wait)) {
-      co_return false;
+    if (Status status = co_await acquire_lock(locks.snapshot_name_lock, lock, cancellation);
+        !status) {
+      co_return status;
     }
   }
   if (claim.disk_names.empty()) {
-    co_return true;
+    co_return {};
   }
   AdvisoryLock lock = make_creation_lock(claim.disk_names);
   lock.mode = creation_mode;
-  co_return co_await locks.creation_lock.acquire(store_.get_volume(), lock, may_wait);
+  co_return co_await acquire_lock(locks.creation_lock, lock, cancellation);
 }
 
 Task<Status> NameClaims::check_own_pair(const std::vector<std::string>& names) {

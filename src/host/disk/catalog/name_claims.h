@@ -31,19 +31,28 @@ class NameClaims {
   // The part of claim_names() for a repair, which holds all creation locks and knows its own pair's
   // names. If it returns false, the caller releases its locks, and calls wait_for_retry().
   Task<Result<bool>> claim_in_other_pairs(NameClaim claim, Cancellation cancellation);
+  // Precedes a repair's first call of claim_in_other_pairs().
+  void start_repair() { repair_start_time_ = store_.get_context().loop.get_time(); }
   Task<> wait_for_retry(uint64_t retry_count);
   // As DiskManager::check_names_are_free().
   Task<Status> check_names_are_free(std::vector<std::string> names, bool may_wait);
 
  private:
-  Task<bool> acquire_locks(NameLocks& locks, const NameClaim& claim, LockMode creation_mode,
-                           bool may_wait);
+  // Returns false too while a pair that it needs is unavailable, until 10 s after `start_time`.
+  Task<Result<bool>> try_other_pairs(NameClaim claim, Cancellation cancellation,
+                                     TimePoint start_time);
+  // These two fail with ErrorCode::busy if a lock is taken and `cancellation` is null.
+  Task<Status> acquire_locks(NameLocks& locks, const NameClaim& claim, LockMode creation_mode,
+                             const Cancellation* cancellation);
+  Task<Status> acquire_lock(AdvisoryLockGuard& guard, AdvisoryLock lock,
+                            const Cancellation* cancellation);
   Task<Status> check_own_pair(const std::vector<std::string>& names);
   Task<Status> check_name_is_free(std::string name);
 
   MetadataStore& store_;
   Catalog& catalog_;
   const OtherPairsChecker check_other_pairs_;
+  TimePoint repair_start_time_;
 };
 
 }  // namespace fencevol

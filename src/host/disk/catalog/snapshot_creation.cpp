@@ -18,7 +18,8 @@ Task<Result<SnapshotCreation>> SnapshotMaintenance::create_snapshots(CreateSnaps
   // The collection after a failure can shorten a full chain, or release space.
   for (bool is_last_attempt = false;; is_last_attempt = true) {
     Operands operands;
-    Status status = co_await lock_operands(operands, request.snapshots, Requirement::disks);
+    Status status =
+        co_await lock_operands(operands, request.snapshots, Requirement::disks, cancellation);
     if (status = status.and_then([&] { return check_disks_differ(operands); }); !status) {
       co_return forward_error(status);
     }
@@ -178,7 +179,11 @@ Task<Status> SnapshotMaintenance::add_layer_record(CatalogEntry& disk) {
   CatalogEntry layered = disk;
   layered.layer = LayerRecord{.head_id = disk.id, .owner_id = disk.id, .size = disk.size};
   AdvisoryLockGuard lock;
-  co_await lock.acquire(volume_, make_creation_lock({disk.name}), true);
+  const AdvisoryLock creation_lock = make_creation_lock({disk.name});
+  if (Status status = co_await context_.store.acquire_lock(lock, creation_lock, no_cancellation);
+      !status) {
+    co_return status;
+  }
   const Status status = co_await catalog_.grow_entry(layered);
   co_return status.map([&] { disk = layered; });
 }

@@ -16,7 +16,7 @@ Task<Status> SnapshotMaintenance::import_difference(ImportDifferenceRequest requ
     texts.push_back(request.temporary_name + "@unused");
   }
   if (status) {
-    status = co_await lock_operands(operands, texts, Requirement::disks);
+    status = co_await lock_operands(operands, texts, Requirement::disks, cancellation);
   }
   if (status = status.and_then([&] { return check_disks_differ(operands); }); !status) {
     co_return status;
@@ -135,8 +135,11 @@ Task<Status> SnapshotMaintenance::adopt_layer(Operand& operand, CatalogEntry lay
   layer.layer->owner_id = disk.id;
   const std::string layer_name = make_snapshot_entry_name(disk.id, "");
   AdvisoryLockGuard creation_lock;
-  co_await creation_lock.acquire(volume_, make_creation_lock({layer_name}), true);
-  Status status = co_await catalog_.rename_entry(layer, layer_name);
+  const AdvisoryLock lock = make_creation_lock({layer_name});
+  Status status = co_await context_.store.acquire_lock(creation_lock, lock, no_cancellation);
+  if (status) {
+    status = co_await catalog_.rename_entry(layer, layer_name);
+  }
   creation_lock.release();
   if (status) {
     status = co_await insert_layer(disk, *snapshot);

@@ -12,7 +12,8 @@ constexpr size_t operand_concurrency = 64;
 }  // namespace
 
 Task<Status> SnapshotMaintenance::lock_operands(Operands& operands, std::vector<std::string> texts,
-                                                Requirement requirement) {
+                                                Requirement requirement,
+                                                Cancellation cancellation) {
   const auto is_fatal = [requirement](const Result<CatalogEntry>& disk) {
     return !disk && (requirement != Requirement::none || disk.error().code != ErrorCode::not_found);
   };
@@ -34,15 +35,21 @@ Task<Status> SnapshotMaintenance::lock_operands(Operands& operands, std::vector<
       operands.back().disk = *disk;
     }
   }
-  // I11: maintenance locks are taken by ascending id.
   operands.sort(
       [](const Operand& left, const Operand& right) { return left.disk.id < right.disk.id; });
+  std::map<uint64_t, AdvisoryLockGuard*> locks;
+  for (Operand& operand : operands) {
+    locks.emplace(operand.disk.id, &operand.maintenance_lock);
+  }
+  if (Status status = co_await maintenance_.acquire_locks(locks, cancellation); !status) {
+    co_return status;
+  }
   for (auto operand = operands.begin(); operand != operands.end();) {
     Result<CatalogEntry> disk;
     if (operand != operands.begin() && std::prev(operand)->disk.id == operand->disk.id) {
       disk = std::prev(operand)->disk;
     } else {
-      disk = co_await maintenance_.lock_entry(operand->maintenance_lock, operand->disk);
+      disk = co_await maintenance_.reload_locked_entry(operand->disk);
     }
     if (is_fatal(disk)) {
       co_return forward_error(disk);
@@ -105,7 +112,11 @@ Task<Status> SnapshotMaintenance::collect_layers(Operands& operands) {
 Task<Status> SnapshotMaintenance::insert_layer(const CatalogEntry& disk, CatalogEntry& layer) {
   layer.layer->owner_id = disk.id;
   AdvisoryLockGuard lock;
-  co_await lock.acquire(volume_, make_creation_lock({layer.name}), true);
+  const AdvisoryLock creation_lock = make_creation_lock({layer.name});
+  if (Status status = co_await context_.store.acquire_lock(lock, creation_lock, no_cancellation);
+      !status) {
+    co_return status;
+  }
   // A snapshot has no writer, so its readers need none of the single-writer policy's tracking.
   const Result<JournalPosition> position =
       co_await catalog_.insert_entry(layer, DiskPolicy::shared);
@@ -116,7 +127,8 @@ Task<Status> SnapshotMaintenance::delete_snapshots(DeleteSnapshotsRequest reques
                                                    Cancellation cancellation) {
   Operands operands;
   const auto requirement = request.may_be_missing ? Requirement::none : Requirement::snapshots;
-  Status status = co_await lock_operands(operands, std::move(request.snapshots), requirement);
+  Status status =
+      co_await lock_operands(operands, std::move(request.snapshots), requirement, cancellation);
   if (status) {
     status = co_await run_step(operands, &SnapshotMaintenance::exclude_snapshot_clients);
   }
@@ -152,8 +164,8 @@ Task<Status> SnapshotMaintenance::delete_snapshot(Operand& operand) {
 Task<Status> SnapshotMaintenance::roll_back_disks(RollBackRequest request,
                                                   Cancellation cancellation) {
   Operands operands;
-  Status status =
-      co_await lock_operands(operands, std::move(request.snapshots), Requirement::snapshots);
+  Status status = co_await lock_operands(operands, std::move(request.snapshots),
+                                         Requirement::snapshots, cancellation);
   status = status.and_then([&] { return check_disks_differ(operands); });
   if (status) {
     status = co_await run_step(operands, &SnapshotMaintenance::exclude_disk_clients);
@@ -207,7 +219,7 @@ Task<Status> SnapshotMaintenance::replace_head(CatalogEntry& disk, uint64_t head
 Task<Status> SnapshotMaintenance::clone_snapshot(CloneRequest request, Cancellation cancellation) {
   Operands operands;
   const std::vector<std::string> texts{request.snapshot};
-  Status status = co_await lock_operands(operands, texts, Requirement::snapshots);
+  Status status = co_await lock_operands(operands, texts, Requirement::snapshots, cancellation);
   if (!status) {
     co_return status;
   }

@@ -48,7 +48,7 @@ class SnapshotMaintenance {
   // Appends the operands by disk id, with their entries as read under the locks. With
   // Requirement::none it omits those whose disk does not exist.
   Task<Status> lock_operands(Operands& operands, std::vector<std::string> texts,
-                             Requirement requirement);
+                             Requirement requirement, Cancellation cancellation);
   Task<Status> read_snapshot(Operand& operand);
   Task<Status> run_step(Operands& operands, Step step);
   static Status check_disks_differ(const Operands& operands);

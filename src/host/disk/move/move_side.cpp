@@ -44,7 +44,8 @@ Task<Status> MoveSide::open_source(std::string name, MoveRecord record) {
   if (Status status = co_await context_.foreign_data.recover_volume(); !status) {
     co_return status;
   }
-  Result<CatalogEntry> entry = co_await context_.maintenance.lock_disk(maintenance_lock_, name);
+  Result<CatalogEntry> entry =
+      co_await context_.maintenance.lock_disk(maintenance_lock_, name, cancellation_);
   if (!entry) {
     co_return forward_error(entry);
   }
@@ -57,7 +58,10 @@ Task<Status> MoveSide::open_source(std::string name, MoveRecord record) {
   record.source_volume_epoch = volume_.get_view().volume_epoch;
   entry->move = record;
   AdvisoryLockGuard creation_lock;
-  co_await creation_lock.acquire(volume_, make_creation_lock({name}), true);
+  const AdvisoryLock bucket_lock = make_creation_lock({name});
+  if (Status status = co_await acquire_lock(creation_lock, bucket_lock); !status) {
+    co_return status;
+  }
   if (Status status = co_await catalog_.grow_entry(*entry); !status) {
     co_return status;
   }
@@ -102,7 +106,11 @@ Status MoveSide::check_owner_host(const DiskHeader& header) const {
 }
 
 Task<Status> MoveSide::check_no_snapshots() {
-  const Result<std::vector<CatalogEntry>> snapshots = co_await catalog_.list_snapshots(entry_.id);
+  Result<std::vector<CatalogEntry>> snapshots = co_await catalog_.list_snapshots(entry_.id);
+  // The creator of a snapshot that is pending under the maintenance lock has failed.
+  if (snapshots) {
+    std::erase_if(*snapshots, [](const CatalogEntry& entry) { return entry.layer->is_pending; });
+  }
   if (!snapshots || snapshots->empty()) {
     co_return snapshots ? Status{} : forward_error(snapshots);
   }
@@ -215,8 +223,10 @@ Task<Status> MoveSide::create_destination(CatalogEntry source, bool moves_client
     co_return forward_error(entry);
   }
   // The source's lock keeps a settlement away, unless the source's epoch has ended.
-  co_await maintenance_lock_.acquire(volume_, get_maintenance_resource(entry->id),
-                                     LockMode::exclusive, true);
+  if (Status status = co_await acquire_lock(maintenance_lock_, make_maintenance_lock(entry->id));
+      !status) {
+    co_return status;
+  }
   const Result<CatalogEntry> locked_entry = co_await catalog_.reload_entry(*entry);
   if (!locked_entry || !locked_entry->is_unsettled() || locked_entry->move != prototype.move) {
     co_return make_error(ErrorCode::unavailable, "another host has deleted the unfinished copy");
@@ -334,7 +344,11 @@ Task<Status> MoveSide::delete_entry() {
   std::ignore = co_await close_disk();
   // It waits for the close of the handles that the moved clients have had.
   AdvisoryLockGuard open_lock;
-  co_await open_lock.acquire(volume_, get_open_resource(entry_.id), LockMode::exclusive, true);
+  const AdvisoryLock all_hosts{.resource = get_open_resource(entry_.id),
+                               .mode = LockMode::exclusive};
+  if (Status status = co_await acquire_lock(open_lock, all_hosts); !status) {
+    co_return status;
+  }
   open_lock.release();
   if (entry_.layer) {
     deleted_owner_ids_.insert(entry_.id);

@@ -46,6 +46,8 @@ class MoveSide {
   const Volume& get_volume() const { return volume_; }
   bool is_excluding_clients(uint64_t disk_id) const { return reference_ && entry_.id == disk_id; }
   void request_abort() { is_abort_requested_ = true; }
+  // The tasks have no caller any more, so their waits for locks fail.
+  void cancel_waits() { is_closing_ = true; }
   bool is_abort_requested() const { return is_abort_requested_; }
 
   // For the source.
@@ -101,6 +103,9 @@ class MoveSide {
   Task<BlockMask> find_allocated_blocks(DiskRange range);
   Task<Status> zero_range(DiskRange range, bool deallocate);
   Task<Status> open_disk();
+  Task<Status> acquire_lock(AdvisoryLockGuard& guard, AdvisoryLock lock) {
+    return context_.layers.store.acquire_lock(guard, lock, cancellation_);
+  }
   DiskInfo get_info() const { return {entry_.id, entry_.name, entry_.size}; }
 
   const MoveContext context_;
@@ -110,6 +115,8 @@ class MoveSide {
   CatalogEntry entry_;
   DiskPolicy policy_{};
   bool is_abort_requested_ = false;
+  bool is_closing_ = false;
+  const Cancellation cancellation_{[this] { return is_closing_; }};
   std::optional<std::vector<ClientToken>> moved_tokens_;
   std::set<uint64_t> deleted_owner_ids_;
   AdvisoryLockGuard maintenance_lock_;

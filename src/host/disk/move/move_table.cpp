@@ -22,6 +22,7 @@ void MoveTable::close_side(MoveSide& side) {
 }
 
 Task<Status> MoveTable::run_close(MoveSide& side) {
+  side.cancel_waits();
   while (slots_.at(&side).task_count != 0) {
     co_await task_finished_.wait();
   }

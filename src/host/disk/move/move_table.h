@@ -16,8 +16,14 @@ class MoveTable {
   // Runs a task as a request of the DiskManager.
   using RequestStarter = Callback<Task<Status>, Callback<Status>>;
 
-  MoveTable(const MoveContext& context, RequestStarter start_request)
-      : context_(context), start_request_(std::move(start_request)) {}
+  MoveTable(const MoveContext& context, RequestStarter start_request,
+            Function<bool()> has_running_tasks)
+      : context_(context),
+        start_request_(std::move(start_request)),
+        has_running_tasks_(std::move(has_running_tasks)) {}
+
+  // Whether the DiskManager runs a task without a caller, such as the merge that follows a move.
+  bool has_running_tasks() { return has_running_tasks_(); }
 
   // The side exists until close_side() has completed, or the epoch ends.
   std::weak_ptr<MoveSide> create_side();
@@ -46,6 +52,7 @@ class MoveTable {
 
   const MoveContext context_;
   RequestStarter start_request_;
+  Function<bool()> has_running_tasks_;
   std::map<const MoveSide*, Slot> slots_;
   std::set<std::string> unsettled_names_;
   Condition task_finished_;

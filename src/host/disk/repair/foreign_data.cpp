@@ -61,7 +61,10 @@ Task<Status> ForeignData::run_recovery(uint64_t volume_epoch) {
     co_await sleep_for(store_.get_context().loop, fencing_poll_interval);
   }
   AdvisoryLockGuard lock;
-  co_await lock.acquire(store_.get_volume(), recovery_resource, LockMode::exclusive, true);
+  const AdvisoryLock recovery_lock{.resource = recovery_resource, .mode = LockMode::exclusive};
+  if (Status status = co_await store_.acquire_lock(lock, recovery_lock, no_cancellation); !status) {
+    co_return status;
+  }
   if (const Result<uint32_t> count = co_await count_recovery_records(volume_epoch); count != 0U) {
     co_return count ? Status{} : forward_error(count);
   }

@@ -128,11 +128,15 @@ Task<Status> MetadataRepair::rebuild_metadata(const RepairOptions& options,
   const std::vector<BlockIndex>& damaged_blocks = options.damaged_blocks;
   CatalogRepair catalog_repair(store_, catalog_, options, report);
   NameClaims& claims = maintenance_.get_name_claims();
+  claims.start_repair();
   AdvisoryLockGuard lock;
   Status status;
   for (uint64_t retry_count = 0;; ++retry_count) {
     // The creation lock of all buckets also excludes other repairs.
-    co_await lock.acquire(store_.get_volume(), creation_resource, LockMode::exclusive, true);
+    const AdvisoryLock all_buckets{.resource = creation_resource, .mode = LockMode::exclusive};
+    if (status = co_await store_.acquire_lock(lock, all_buckets, cancellation); !status) {
+      co_return status;
+    }
     if (status = co_await confirm_change(cancellation); !status) {
       co_return status;
     }
@@ -185,8 +189,8 @@ Task<Status> MetadataRepair::rebuild_metadata(const RepairOptions& options,
   if (!status) {
     co_return status;
   }
-  status = co_await maintenance_.finish_interrupted_cleanups();
-  co_return status || status.error().code == ErrorCode::busy ? Status{} : status;
+  std::set<uint64_t> skipped_ids;
+  co_return co_await maintenance_.finish_interrupted_cleanups(skipped_ids);
 }
 
 Task<Status> MetadataRepair::prepare_block(BlockIndex block, std::vector<BlockIndex>& map_blocks,
@@ -254,11 +258,12 @@ Task<Status> MetadataRepair::mark_unwritten_maps(CatalogEntry entry,
 // The maintenance lock keeps the slots of the disk's layers from passing to another disk.
 Task<Result<std::vector<CatalogEntry>>> MetadataRepair::lock_layers(AdvisoryLockGuard& lock,
                                                                     LayerChain& chain,
-                                                                    std::string name) {
+                                                                    std::string name,
+                                                                    Cancellation cancellation) {
   Result<CatalogEntry> entry = co_await catalog_.find_export(name);
   if (entry) {
     const std::string disk_name = entry->is_disk() ? name : name.substr(0, name.rfind('@'));
-    entry = co_await maintenance_.lock_disk(lock, disk_name);
+    entry = co_await maintenance_.lock_disk(lock, disk_name, cancellation);
   }
   if (entry) {
     entry = co_await catalog_.find_export(name);
@@ -285,7 +290,8 @@ Task<Status> MetadataRepair::accept_disk(std::string name, Cancellation cancella
                                          RepairReport& report) {
   AdvisoryLockGuard lock;
   LayerChain chain;
-  const Result<std::vector<CatalogEntry>> layers = co_await lock_layers(lock, chain, name);
+  const Result<std::vector<CatalogEntry>> layers =
+      co_await lock_layers(lock, chain, name, cancellation);
   if (!layers) {
     co_return forward_error(layers);
   }
@@ -316,10 +322,10 @@ Task<Status> MetadataRepair::accept_disk(std::string name, Cancellation cancella
 
 // The content of `name` will differ from the one that a saved VM expects. C11: a snapshot will also
 // differ from its copies, so it can be no base of a backup.
-Task<Status> MetadataRepair::record_content_change(std::string name) {
+Task<Status> MetadataRepair::record_content_change(std::string name, Cancellation cancellation) {
   AdvisoryLockGuard lock;
   LayerChain chain;
-  const auto layers = co_await lock_layers(lock, chain, name);
+  const auto layers = co_await lock_layers(lock, chain, name, cancellation);
   if (!layers) {
     co_return forward_error(layers);
   }
@@ -362,7 +368,7 @@ Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& name
   // The zeroing for one name changes the layers of the others too.
   for (const LostData& lost : findings->report.lost_data) {
     if (is_selected(lost.disk_name)) {
-      if (Status status = co_await record_content_change(lost.disk_name); !status) {
+      if (Status status = co_await record_content_change(lost.disk_name, cancellation); !status) {
         co_return status;
       }
     }
@@ -373,7 +379,7 @@ Task<Status> MetadataRepair::zero_lost_data(const std::vector<std::string>& name
     }
     AdvisoryLockGuard lock;
     LayerChain chain;
-    const auto layers = co_await lock_layers(lock, chain, lost.disk_name);
+    const auto layers = co_await lock_layers(lock, chain, lost.disk_name, cancellation);
     if (!layers) {
       co_return forward_error(layers);
     }

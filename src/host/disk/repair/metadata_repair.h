@@ -39,9 +39,9 @@ class MetadataRepair {
   Task<Status> mark_unwritten_maps(CatalogEntry entry, std::vector<BlockIndex>& map_blocks);
   // Returns the layers of the disk or snapshot `name`, from its head.
   Task<Result<std::vector<CatalogEntry>>> lock_layers(AdvisoryLockGuard& lock, LayerChain& chain,
-                                                      std::string name);
+                                                      std::string name, Cancellation cancellation);
   Task<Status> accept_disk(std::string name, Cancellation cancellation, RepairReport& report);
-  Task<Status> record_content_change(std::string name);
+  Task<Status> record_content_change(std::string name, Cancellation cancellation);
   Task<Status> zero_lost_data(const std::vector<std::string>& names, Cancellation cancellation,
                               RepairReport& report);
 
