@@ -49,3 +49,19 @@ written to freshly mapped pages. The output bound doubled the rate by itself. Op
 Each payload is copied once between the socket's buffer and a pooled buffer. Avoiding that copy would
 need a DiskHandle call that may not keep its buffer. All user time together is about a tenth of the
 cost of a request, so it was not built.
+
+## A client that does not read while it sends
+
+A proxy with blocking sends deadlocked with the bound on unsent output (K971). Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| Buffer more input while the output stalls | The proxy then sends more, up to all writes that its client has in flight. Any bound only moves the deadlock |
+| Always let writes pass reads that wait | It reorders the requests of every client, and cached reads that wait lose their path without a copy |
+| **Let them pass once the output has not drained for 10 ms** | A deferred read takes 256 bytes, and a write's reply 16. A client that reads its replies keeps its order |
+
+The replies of reads can hold all memory of the connection. The requests that pass them therefore have an allowance on top of what the
+reads hold: 512 requests, or 20 once the host's reserve is taken. Their writes then run in parts of 16 KiB or one block, one at a time.
+
+A simple reply has no chunks, so the replies of those writes are held until the read has ended. If it fails after its header they are never
+sent, because the client would take them for data.

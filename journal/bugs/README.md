@@ -551,3 +551,8 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1014](K1014-reconnect-escaped-the-rate-limit.md): A client escaped its rate limit by reconnecting
 - [K1262](K1262-core-dumps-contained-the-key.md): Core dumps contained the key
 - [K1240](K1240-old-key-was-invisible.md): Nothing showed that a node still accepted an old key
+- [K983](K983-bitmap-replies-exceeded-their-charge.md): Unread bitmap replies exceeded the host's memory
+- [K1531](K1531-short-requests-and-zeroings-were-undercharged.md): Short requests and zeroings were charged too little
+- [K1259](K1259-zeroings-outlived-their-client.md): The zeroings of an exited client delayed its disk's deletion
+- [K971](K971-deadlock-behind-a-blocking-proxy.md): A connection deadlocked behind `socat -b 262144`
+- [K1532](K1532-malformed-query-replies-aborted-a-host.md): Two more malformed replies aborted a host

@@ -32,11 +32,12 @@ os._exit(0)
 BLOCKED_WRITER = """
 import signal, socket, sys
 from pathlib import Path
-from clients import COMMAND_READ, COMMAND_WRITE, RawClient
+from clients import COMMAND_READ, COMMAND_WRITE, RawClient, encode_request
 from harness import MIB, Node
 client = RawClient(Node(Path(sys.argv[1]), "host-0"))
 client.open_export(sys.argv[2])
-client.send_request(COMMAND_READ, MIB, 16 * MIB)
+# The host reads nothing behind 512 requests in progress.
+client.socket.sendall(encode_request(COMMAND_READ, MIB, 16 * MIB) * 512)
 client.send_request(COMMAND_WRITE, 0, 4, b"late")
 client.send_request(2, 0, 0)  # DISC
 client.socket.recv(1, socket.MSG_PEEK)

@@ -69,7 +69,7 @@ def test_release_discards_the_requests_that_a_busy_host_has_not_read(cluster):
         assert holder.receive_bytes(1)
         host.pause_process()
         for client in clients:
-            read = encode_request(COMMAND_READ, MIB, 16 * MIB)
+            read = encode_request(COMMAND_READ, MIB, 16 * MIB) * 512  # The limit of a connection.
             client.socket.sendall(read + encode_request(COMMAND_WRITE, MIB, MIB) + bytes(128 * KIB))
         host.resume_process()
         assert all(client.receive_bytes(1) for client in clients)

@@ -8,12 +8,11 @@ from pathlib import Path
 
 import nbd
 
-from clients import RawClient, connect_handle, encode_request, open_disk
+from clients import RawClient, connect_handle, encode_request
 from harness import GIB, MIB
 from known_bug import (
     BLOCK_SIZE,
     expect_bug,
-    is_true_within,
     report_bug_if,
     start_saved_write,
 )
@@ -62,31 +61,6 @@ def test_pipelined_trims_do_not_stall_another_disk(unstarted_cluster):
             end_seconds = read_main_thread_cpu_seconds(host)
             max_seconds, start_seconds = max(max_seconds, end_seconds - start_seconds), end_seconds
     report_bug_if(max_seconds > 0.1, f"a cached read has waited for {max_seconds} s of CPU time")
-
-
-@expect_bug("K983")
-def test_unread_bitmap_replies_do_not_exceed_the_memory_of_a_host(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
-    host, disk = cluster.hosts[0], cluster.create_disk(16 * MIB)
-    create_snapshots(cluster, disk)
-    with open_disk(host, disk) as writer:
-        for offset in range(0, 16 * MIB, 2 * BLOCK_SIZE):
-            writer.aio_pwrite(BLOCK, offset, completion=lambda _: 1)
-        while writer.aio_in_flight():
-            writer.poll(-1)
-    cluster.run_cli("snapshot", "create", f"{disk}@newest")
-    reader = nbd.NBD()
-    for index in range(SNAPSHOT_COUNT):
-        reader.add_meta_context(f"qemu:dirty-bitmap:{index}")
-    reader.connect_uri(host.get_uri(f"{disk}@newest"))
-    max_size = host.read_memory_size() + 160 * MIB  # The cache, and 128 MiB.
-    host.pause_process()
-    for _ in range(256):
-        reader.aio_block_status(16 * MIB, 0, lambda *_: 0)
-    host.resume_process()
-    is_exceeded = is_true_within(lambda: host.read_memory_size() > max_size, timeout=100)
-    report_bug_if(is_exceeded, f"the host has memory_size={host.read_memory_size()}")
 
 
 @expect_bug("K985")

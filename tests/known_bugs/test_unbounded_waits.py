@@ -1,40 +1,11 @@
 """Requests and commands wait for something that they do not need, and nothing ends the wait."""
 
-import socket
-import subprocess
-
 import nbd
 
-from attachments import attach_disks
-from clients import connect_handle, run_qemu_io
-from harness import MIB, wait_until
+from clients import connect_handle
+from harness import wait_until
 from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
-from slow_clusters import LONG_TIMEOUTS, is_timed_out, repeat_on_new_clusters
-
-
-@expect_bug("K971")
-def test_pipelined_requests_pass_a_proxy_with_a_large_buffer(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
-    host, disk = cluster.hosts[0], cluster.create_disk()
-    run_qemu_io(host, disk, "write -P 1 0 4M")
-    proxy_socket, client_socket = socket.socketpair()
-    addresses = [f"FD:{proxy_socket.fileno()}", f"UNIX-CONNECT:{host.socket_path}"]
-    handle = nbd.NBD()
-    handle.set_export_name(f"/{attach_disks(host, disk)}/{disk}")
-    command = ["socat", "-b", "262144", *addresses]
-    with proxy_socket, subprocess.Popen(command, pass_fds=[proxy_socket.fileno()]) as proxy:
-        try:
-            handle.connect_socket(client_socket.detach())
-            payload = nbd.Buffer.from_bytearray(bytearray(b"\2" * MIB))
-            for _ in range(100):
-                for _ in range(16):
-                    handle.aio_pread(nbd.Buffer(4 * MIB), 0, completion=lambda _: 1)
-                    handle.aio_pwrite(payload, 4 * MIB, completion=lambda _: 1)
-                while handle.aio_in_flight():
-                    report_bug_if(not handle.poll(3000), "the connection transfers nothing")
-        finally:
-            proxy.kill()
+from slow_clusters import is_timed_out, repeat_on_new_clusters
 
 
 @expect_bug("K973")

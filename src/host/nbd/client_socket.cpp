@@ -48,6 +48,26 @@ void ClientSocket::set_input_paused(bool is_paused) {
 
 void ClientSocket::send_bytes(std::initializer_list<ByteView> parts,
                               std::span<const ByteView> data) {
+  if (!is_output_exclusive_) {
+    append_output(parts, data);
+    return;
+  }
+  const size_t size = get_total_size(parts) + get_total_size(data);
+  held_output_.resize(held_output_.size() + size);
+  copy_parts(data, copy_parts(parts, std::span(held_output_).last(size).data()));
+  charge_memory(size);
+}
+
+void ClientSocket::finish_exclusive_output() {
+  is_output_exclusive_ = false;
+  if (const Bytes output = std::exchange(held_output_, {}); !output.empty()) {
+    release_memory(output.size());
+    append_output({output}, {});
+  }
+}
+
+void ClientSocket::append_output(std::initializer_list<ByteView> parts,
+                                 std::span<const ByteView> data) {
   if (!stream_) {
     return;
   }

@@ -36,11 +36,20 @@ class ClientSocket {
   // Appends the concatenation of `parts` and `data` to the output, and charges for it until it is
   // sent.
   void send_bytes(std::initializer_list<ByteView> parts, std::span<const ByteView> data = {});
+  // A simple reply has no chunks, so nothing may come between its parts. From this call until
+  // finish_exclusive_output(), only send_exclusive_bytes() sends, and other output is held.
+  void start_exclusive_output() { is_output_exclusive_ = true; }
+  void send_exclusive_bytes(std::span<const ByteView> data) { append_output({}, data); }
+  void finish_exclusive_output();
+  bool is_output_exclusive() const { return is_output_exclusive_; }
+  size_t get_held_bytes() const { return held_output_.size(); }
+  // The output that waits for the client, which excludes the held one.
   size_t get_queued_bytes() const { return stream_ ? stream_->get_queued_bytes() : 0; }
   bool has_queued_output() const { return get_queued_bytes() > 0; }
   bool has_output_backlog() const;
   void release_sent_output();
 
+  size_t get_memory_usage() const { return usage_; }
   // True if the connection holds no memory, whatever `size` is.
   bool can_charge(size_t size);
   // Whether `size` more bytes would exceed Limits::host_memory, or leave the other processes less
@@ -67,6 +76,7 @@ class ClientSocket {
   }
 
  private:
+  void append_output(std::initializer_list<ByteView> parts, std::span<const ByteView> data);
   bool is_within_limits(size_t size) const;
   size_t get_counted_usage() const {
     return account_->usage -
@@ -79,6 +89,8 @@ class ClientSocket {
   size_t* process_usage_;  // In `account_`.
   size_t usage_ = 0;
   size_t output_usage_ = 0;  // The part of usage_ that is output; at least the queued bytes.
+  Bytes held_output_;
+  bool is_output_exclusive_ = false;
   bool is_input_paused_ = false;
 };
 

@@ -63,7 +63,8 @@ void send_data_chunk(ClientSocket& socket, uint64_t cookie, uint64_t offset,
 }
 
 void send_status_chunk(ClientSocket& socket, uint64_t cookie, const MetaContexts& contexts,
-                       size_t context_index, std::span<const AllocationRun> runs, bool is_single) {
+                       size_t context_index, std::span<const AllocationRun> runs, bool is_single,
+                       bool is_last) {
   std::vector<BlockDescriptor> descriptors;
   for (const AllocationRun& run : runs) {
     const uint32_t flags = contexts[context_index].get_flags(run.is_allocated);
@@ -75,7 +76,7 @@ void send_status_chunk(ClientSocket& socket, uint64_t cookie, const MetaContexts
     }
     descriptors.back().length += static_cast<uint32_t>(run.length);
   }
-  send_chunk(socket, cookie, chunk_block_status, context_index + 1 == contexts.size(),
+  send_chunk(socket, cookie, chunk_block_status, is_last,
              get_wire_bytes(Big32{get_context_id(context_index)}),
              std::array{ByteView(reinterpret_cast<const uint8_t*>(descriptors.data()),
                                  descriptors.size() * sizeof(BlockDescriptor))});

@@ -19,7 +19,8 @@ void send_data_chunk(ClientSocket& socket, uint64_t cookie, uint64_t offset,
                      std::span<const ByteView> data, bool is_last);
 // Merges adjacent runs of one status. If `is_single` is set, sends only the first of the results.
 void send_status_chunk(ClientSocket& socket, uint64_t cookie, const MetaContexts& contexts,
-                       size_t context_index, std::span<const AllocationRun> runs, bool is_single);
+                       size_t context_index, std::span<const AllocationRun> runs, bool is_single,
+                       bool is_last);
 
 // The two chunks of protocol/application_wire.h.
 void send_result_chunk(ClientSocket& socket, uint64_t cookie, uint64_t value);

@@ -8,24 +8,15 @@
 namespace fencevol::nbd {
 namespace {
 
-// Multiples of block_size, so that a split never divides a block.
-constexpr uint32_t max_operation_length = extent_size;
-constexpr uint32_t low_memory_operation_length = 16 * kibibyte;
-
-// The memory charged for an operation besides its buffer: its state here and in the lower layers.
-constexpr size_t operation_overhead = 512;
-// Operations without a buffer have state, or a reply, for each extent that they cover.
-constexpr size_t extent_overhead = 256;
+// The memory charged for a deferred query.
+constexpr size_t request_overhead = 256;
+static_assert(sizeof(Request) + 64 <= request_overhead);
+// Even if the host's reserve is taken, this many can be deferred. QEMU has 16 requests in flight.
+constexpr size_t min_deferred_query_count = 20;
+// Once the output has not drained for this long, requests pass the queries that wait for it.
+constexpr Duration output_stall_timeout = 10ms;
 
 constexpr Duration protected_write_poll_interval = 1ms;
-
-uint32_t get_operation_length_limit(const ClientSocket& socket) {
-  if (!socket.exceeds_host_memory(max_operation_length)) {
-    return max_operation_length;
-  }
-  return socket.exceeds_reserve_memory(low_memory_operation_length) ? block_size
-                                                                    : low_memory_operation_length;
-}
 
 bool has_buffer(uint16_t command) {
   return command == command_read || command == command_write;
@@ -45,6 +36,10 @@ std::optional<RequestKind> get_request_kind(uint16_t command) {
     default:
       return std::nullopt;
   }
+}
+
+bool is_query(uint16_t command) {
+  return command == command_read || command == command_block_status;
 }
 
 bool modifies_disk(uint16_t command) {
@@ -70,6 +65,10 @@ Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSo
         for (Callback<>& waiter : std::exchange(modification_waiters_, {})) {
           waiter();
         }
+      })),
+      stall_timer_(loop.create_timer([this] {
+        is_output_stalled_ = true;
+        control_.schedule_progress();
       })) {
   set_disk(disk);
   if (features.has_application_commands) {
@@ -97,6 +96,9 @@ size_t Transmission::consume_input(ByteView data) {
     rejected_input_end_ = std::min(rejected_input_end_, find_input_end());
   }
   consumed_size_ += data.size();
+  abort_if_reply_is_incomplete();
+  cancel_abandoned_zeroing();
+  continue_deferred_queries();
   while (current_request_ ? continue_request(input) : start_request(input)) {
   }
   consumed_size_ -= input.size();
@@ -108,6 +110,40 @@ size_t Transmission::consume_input(ByteView data) {
     modification_timer_->start(0s);
   }
   return data.size() - input.size();
+}
+
+// The held replies cannot follow the incomplete one (P6).
+void Transmission::abort_if_reply_is_incomplete() {
+  if (!socket_.is_output_exclusive() || exclusive_read_ || is_aborted_) {
+    return;
+  }
+  if (disk_ != nullptr && (socket_.get_held_bytes() != 0 || has_running_modification())) {
+    disk_->record_dropped_reply();
+  }
+  abort_requests();
+}
+
+// A few bytes of requests can take minutes, for which the disk's next open would wait.
+void Transmission::cancel_abandoned_zeroing() {
+  const auto is_large_zeroing = [](const Request& request) {
+    return get_request_kind(request.command) == RequestKind::zero &&
+           request.total_length > extent_size;
+  };
+  if (is_aborted_ && !has_received_disconnect_ && disk_ != nullptr &&
+      std::ranges::any_of(requests_, is_large_zeroing)) {
+    disk_->cancel_modifications();
+  }
+}
+
+void Transmission::on_output_sent() {
+  has_queued_modification_reply_ &= socket_.get_held_bytes() != 0;
+  if (!deferred_queries_.empty()) {
+    control_.schedule_progress();
+  }
+  if (was_ever_blocked_) {
+    is_output_stalled_ = false;
+    stall_timer_->cancel();
+  }
 }
 
 void Transmission::stop_requests() {
@@ -129,6 +165,10 @@ Task<> Transmission::drain_lock_tokens() {
 void Transmission::abort_requests() {
   stop_requests();
   is_aborted_ = true;
+  while (!deferred_queries_.empty()) {
+    deferred_queries_.front()->needs_reply = false;
+    drop_unstarted_part(deferred_queries_.front());
+  }
   if (!current_request_) {
     return;
   }
@@ -179,7 +219,8 @@ void Transmission::finish_fence() {
 }
 
 bool Transmission::has_unanswered_modification() const {
-  return (has_queued_modification_reply_ && socket_.has_queued_output()) ||
+  return (has_queued_modification_reply_ &&
+          (socket_.has_queued_output() || socket_.get_held_bytes() != 0)) ||
          has_running_modification() || has_unrelayed_reply();
 }
 
@@ -204,7 +245,7 @@ bool Transmission::start_request(ByteView& input) {
     return false;
   }
   if (requests_.size() >= max_request_count_ || !submission_waiters_.empty() ||
-      exclusive_read_ != ExclusiveRead::none || !socket_.can_charge(operation_overhead) ||
+      (has_unfinished_query() && !may_pass_queries()) || !can_charge_request() ||
       control_.is_token_suspended()) {
     return block_input();
   }
@@ -299,8 +340,8 @@ Status Transmission::check_write_permission(uint64_t input_position) {
 }
 
 bool Transmission::try_read_at_once(const RequestHeader& header) {
-  if (header.length > get_operation_length_limit(socket_) || socket_.has_output_backlog() ||
-      !socket_.can_charge(header.length)) {
+  if (has_unfinished_query() || header.length > get_operation_length_limit(socket_) ||
+      socket_.has_output_backlog() || !socket_.can_charge(header.length)) {
     return false;
   }
   const std::span<const ByteView> data = disk_->try_read(header.offset, header.length);
@@ -312,6 +353,7 @@ bool Transmission::try_read_at_once(const RequestHeader& header) {
   } else {
     send_success_reply(socket_, header.cookie, data);
   }
+  query_memory_ = get_operation_memory();
   return true;
 }
 
@@ -335,7 +377,7 @@ bool Transmission::start_application_request(const RequestHeader& header, ByteVi
     control_.start_close();
     return false;
   }
-  if (!applications_->can_start_request(length)) {
+  if (has_unfinished_query() || !applications_->can_start_request(length)) {
     return block_input();
   }
   if (input.size() < sizeof(header) + length) {
@@ -352,38 +394,101 @@ bool Transmission::continue_request(ByteView& input) {
   if (receiving_operation_) {
     return receive_payload(input);
   }
-  return (*current_request_)->error ? skip_failed_request(input) : start_operation();
+  const RequestIterator request = *current_request_;
+  if (request->error) {
+    return skip_failed_request(input);
+  }
+  if ((!is_query(request->command) || deferred_queries_.empty()) && try_start_operation(request)) {
+    return true;
+  }
+  if (!is_query(request->command) || !may_pass_queries()) {
+    return block_input();
+  }
+  increment_counter<"nbd.query_deferred">();
+  socket_.charge_memory(request_overhead);
+  deferred_queries_.push_back(request);
+  current_request_.reset();
+  return true;
 }
 
-bool Transmission::start_operation() {
-  const RequestIterator request = *current_request_;
-  if (request->command == command_read && socket_.has_output_backlog()) {
-    return block_input();
-  }
-  uint32_t length = request->length;
-  size_t memory = operation_overhead + length / extent_size * extent_overhead;
-  if (has_buffer(request->command)) {
-    const uint32_t limit = get_operation_length_limit(socket_);
-    if (length > limit) {
-      length = std::min<uint64_t>(length, limit - request->offset % limit);
+void Transmission::continue_deferred_queries() {
+  while (!deferred_queries_.empty()) {
+    const RequestIterator request = deferred_queries_.front();
+    if (request->error) {
+      drop_unstarted_part(request);
+    } else if (!try_start_operation(request)) {
+      return;
     }
-    memory = operation_overhead + BufferPool::get_capacity(length);
   }
-  const bool is_exclusive = request->command == command_read && !features_.has_structured_replies &&
-                            (length < request->length || exclusive_read_ != ExclusiveRead::none);
-  // Then only application requests hold memory of the connection, and they may wait for this one.
-  const bool is_only_operation = operations_.empty() && !socket_.has_queued_output();
-  if ((is_exclusive && !operations_.empty()) ||
-      (!socket_.can_charge(memory) && !is_only_operation)) {
-    return block_input();
+}
+
+size_t Transmission::get_operation_memory() const {
+  return socket_.get_memory_usage() - deferred_queries_.size() * request_overhead -
+         socket_.get_held_bytes();
+}
+
+// The replies of queries can take all memory of the connection, so the requests that pass them
+// have an allowance of their own.
+bool Transmission::can_charge_request() {
+  if (socket_.can_charge(operation_overhead)) {
+    return true;
   }
-  if (is_exclusive && exclusive_read_ == ExclusiveRead::none) {
-    exclusive_read_ = ExclusiveRead::before_header;
+  query_memory_ = std::min(query_memory_, get_operation_memory());
+  const size_t request_count = socket_.exceeds_reserve_memory(operation_overhead)
+                                   ? min_deferred_query_count
+                                   : limits_.max_requests_per_connection;
+  return may_pass_queries() && query_memory_ != 0 &&
+         socket_.get_memory_usage() < query_memory_ + request_count * request_overhead;
+}
+
+OperationKind Transmission::get_operation_kind(const Request& request) const {
+  if (request.command != command_block_status) {
+    return has_buffer(request.command) ? OperationKind::transfer : OperationKind::zeroing;
+  }
+  return features_.contexts[request.context_index].older_name ? OperationKind::bitmap_query
+                                                              : OperationKind::allocation_query;
+}
+
+bool Transmission::try_start_operation(RequestIterator request) {
+  const bool is_read = request->command == command_read;
+  const bool is_exclusive_output = exclusive_read_ || socket_.is_output_exclusive();
+  if (is_read &&
+      (socket_.has_output_backlog() || (is_exclusive_output && exclusive_read_ != request))) {
+    return false;
+  }
+  const OperationKind kind = get_operation_kind(*request);
+  OperationPlan plan = plan_operation(socket_, kind, request->offset, request->length, false);
+  const bool is_exclusive = is_read && !features_.has_structured_replies &&
+                            (plan.length < request->length || exclusive_read_);
+  // The memory that no running operation holds may be released only after this one: that of
+  // application requests, of deferred queries, and of stalled output.
+  const bool is_chargeable = socket_.can_charge(plan.memory);
+  if (has_running_operation() && (is_exclusive || !is_chargeable)) {
+    return false;
+  }
+  if (!is_chargeable && socket_.has_queued_output()) {
+    if (is_query(request->command) || !is_output_stalled_) {
+      return false;
+    }
+    plan = plan_operation(socket_, kind, request->offset, request->length, /*is_minimal=*/true);
+  }
+  if (is_exclusive) {
+    exclusive_read_ = request;
   }
 
-  const auto operation = create_operation(request, length, memory);
+  const auto operation = create_operation(request, plan.length, plan.memory);
+  if (is_query(request->command)) {
+    query_memory_ = get_operation_memory();
+  }
+  // Each context of a block status request starts at the request's offset.
+  if (request->command != command_block_status) {
+    request->offset += plan.length;
+    request->length -= plan.length;
+  } else if (++request->context_index == features_.contexts.size()) {
+    request->length = 0;
+  }
   if (has_buffer(request->command)) {
-    operation->buffer = pools_.buffers.acquire_buffer(length);
+    operation->buffer = pools_.buffers.acquire_buffer(plan.length);
   }
   if (request->command == command_write) {
     receiving_operation_ = operation;
@@ -392,6 +497,21 @@ bool Transmission::start_operation() {
     submit_operation(operation);
   }
   return true;
+}
+
+void Transmission::end_submission(RequestIterator request) {
+  if (current_request_ == request) {
+    current_request_.reset();
+  } else {
+    deferred_queries_.pop_front();
+    socket_.release_memory(request_overhead);
+  }
+}
+
+void Transmission::drop_unstarted_part(RequestIterator request) {
+  request->length = 0;
+  end_submission(request);
+  finish_request_if_complete(request);
 }
 
 bool Transmission::receive_payload(ByteView& input) {
@@ -418,15 +538,16 @@ bool Transmission::skip_failed_request(ByteView& input) {
       return false;
     }
   }
-  request->length = 0;
-  current_request_.reset();
-  finish_request_if_complete(request);
+  drop_unstarted_part(request);
   return true;
 }
 
 bool Transmission::block_input() {
   is_blocked_ = true;
   was_ever_blocked_ = true;
+  if (!is_output_stalled_ && socket_.has_queued_output()) {
+    stall_timer_->start_unless_pending(output_stall_timeout);
+  }
   return false;
 }
 
@@ -466,7 +587,7 @@ void Transmission::reject_writes(uint64_t input_end, Error error) {
 Task<std::monostate> Transmission::wait_for_protected_writes(uint64_t input_end) {
   TimePoint deadline = loop_.get_time() + limits_.submission_timeout;
   while (!is_stopped_ && consumed_size_ < input_end && rejected_input_end_ < input_end) {
-    if (!is_throttled_ && operations_.size() > (receiving_operation_ ? 1 : 0)) {
+    if (!is_throttled_ && has_running_operation()) {
       deadline = std::max(deadline, loop_.get_time() + limits_.submission_timeout / 2);
     }
     if (loop_.get_time() >= deadline) {
@@ -537,13 +658,12 @@ void Transmission::start_submission_timeout() {
 // A running operation may wait for the cluster without limit; only a stalled client is timed out.
 void Transmission::on_submission_timer() {
   if (has_unsubmitted_modification()) {
-    const bool has_running_operation = operations_.size() > (receiving_operation_ ? 1 : 0);
     // Unsent replies can hold the memory that the request needs.
     // Operations that have ended since may have queued as many bytes as the client has taken.
     const bool has_taken_replies =
         socket_.get_queued_bytes() != unsent_length_ ||
         (unsent_length_ != 0 && operations_.size() != operation_count_at_timer_start_);
-    if (has_running_operation || has_taken_replies ||
+    if (has_running_operation() || has_taken_replies ||
         get_remaining_length() != unsubmitted_length_) {
       control_.schedule_progress();
       start_submission_timeout();
@@ -579,8 +699,6 @@ OperationIterator Transmission::create_operation(RequestIterator request, uint32
   operation->length = length;
   operation->charged_memory = memory;
   socket_.charge_memory(memory);
-  request->offset += length;
-  request->length -= length;
   ++request->operation_count;
   return operation;
 }
@@ -589,7 +707,7 @@ OperationIterator Transmission::create_operation(RequestIterator request, uint32
 void Transmission::submit_operation(OperationIterator operation) {
   const Request& request = *operation->request;
   if (request.length == 0) {
-    current_request_.reset();
+    end_submission(operation->request);
   }
   if (disk_ == nullptr) {
     finish_operation(operation, make_stale_error());
@@ -615,7 +733,7 @@ void Transmission::submit_operation(OperationIterator operation) {
       }
       break;
     case command_block_status:
-      start_block_status(operation, 0);
+      start_block_status(operation, request.context_index - 1);
       break;
     case command_trim:
       disk_->trim(offset, length, finish);
@@ -640,12 +758,12 @@ void Transmission::finish_read(OperationIterator operation, Status status) {
     const bool is_last = request.length == 0 && request.operation_count == 1;
     if (features_.has_structured_replies) {
       send_data_chunk(socket_, request.cookie, operation->offset, data, is_last);
-    } else if (exclusive_read_ == ExclusiveRead::after_header) {
-      socket_.send_bytes({}, data);
+    } else if (socket_.is_output_exclusive()) {
+      socket_.send_exclusive_bytes(data);
     } else {
       send_success_reply(socket_, request.cookie, data);
-      if (exclusive_read_ == ExclusiveRead::before_header) {
-        exclusive_read_ = ExclusiveRead::after_header;
+      if (exclusive_read_) {
+        socket_.start_exclusive_output();
       }
     }
     request.needs_reply = !is_last;
@@ -671,13 +789,12 @@ void Transmission::finish_block_status(OperationIterator operation, size_t conte
     return;
   }
   Request& request = *operation->request;
-  send_status_chunk(socket_, request.cookie, features_.contexts, context_index, *runs,
-                    (request.flags & command_flag_req_one) != 0);
-  if (context_index + 1 < features_.contexts.size()) {
-    start_block_status(operation, context_index + 1);
-    return;
+  if (!request.error && request.needs_reply) {
+    const bool is_last = request.length == 0 && request.operation_count == 1;
+    send_status_chunk(socket_, request.cookie, features_.contexts, context_index, *runs,
+                      (request.flags & command_flag_req_one) != 0, is_last);
+    request.needs_reply = !is_last;
   }
-  request.needs_reply = false;
   finish_operation(operation, {});
 }
 
@@ -692,7 +809,7 @@ void Transmission::finish_operation(OperationIterator operation, Status status) 
     pools_.buffers.release_buffer(std::move(operation->buffer));
   }
   pools_.operations.release_node(operations_, operation);
-  if (is_blocked_ || is_stopped_) {
+  if (is_blocked_ || is_stopped_ || !deferred_queries_.empty()) {
     control_.schedule_progress();
   }
   finish_request_if_complete(request);
@@ -707,8 +824,13 @@ void Transmission::finish_request_if_complete(RequestIterator request) {
     submit_flush(request);
     return;
   }
-  const bool has_sent_header =
-      std::exchange(exclusive_read_, ExclusiveRead::none) == ExclusiveRead::after_header;
+  const bool has_sent_header = exclusive_read_ == request && socket_.is_output_exclusive();
+  if (exclusive_read_ == request) {
+    exclusive_read_.reset();
+    if (!request->error && !request->needs_reply) {
+      socket_.finish_exclusive_output();
+    }
+  }
   if (request->error) {
     control_.log_client_error(*request->error);
   } else if (request->flushed_count) {

@@ -1,8 +1,12 @@
 // The transmission phase of one connection.
 //
-// Requests start in the order received and run concurrently. A read or write is split, at aligned
-// offsets, into operations of at most 1 MiB, and each operation starts once the connection can be
-// charged for its buffer. A request of any size therefore needs a bounded amount of memory.
+// Requests start in the order received and run concurrently. A request is split into operations
+// (operation_plan.h), and each starts once the connection can be charged for its memory. A request
+// of any size therefore needs a bounded amount of memory.
+//
+// A query, which is a read or a block status request, waits while earlier replies are unsent. A
+// proxy may read those only after its own send has ended. So once the output stalls, queries are
+// deferred, and the input behind them is consumed (journal/nbd-memory.md).
 //
 // A read or write that needs no wait ends while its header is parsed. It has no Request, operation
 // or buffer: its data is copied once, between the socket's buffer and the cache.
@@ -16,6 +20,7 @@
 #include "host/nbd/application_session.h"
 #include "host/nbd/client_socket.h"
 #include "host/nbd/connection_control.h"
+#include "host/nbd/operation_plan.h"
 #include "host/nbd/request.h"
 #include "runtime/net/byte_queue.h"
 
@@ -28,6 +33,7 @@ struct Request {
   uint16_t command = 0;
   uint16_t flags = 0;
   uint32_t operation_count = 0;  // Unfinished operations.
+  uint32_t context_index = 0;    // Of the next operation of a block status request.
   bool needs_flush = false;      // A flush follows the other operations.
   bool needs_reply = true;
   bool awaits_fence = false;  // See Transmission::finish_fence().
@@ -117,20 +123,33 @@ class Transmission {
   // The modifications up to `count`, a value of get_acknowledged_count(), are committed.
   void record_commit(uint64_t count) { flushed_count_ = std::max(flushed_count_, count); }
   bool has_received_disconnect() const { return has_received_disconnect_; }
-  void on_output_sent() { has_queued_modification_reply_ = false; }
+  void on_output_sent();
 
  private:
-  // A simple reply has no chunks, so a read of several operations has the output to itself.
-  enum class ExclusiveRead : uint8_t { none, before_header, after_header };
-
   // Each returns false if it needs more input, or is blocked.
   bool start_request(ByteView& input);
   bool start_application_request(const RequestHeader& header, ByteView& input);
   bool continue_request(ByteView& input);
-  bool start_operation();
   bool receive_payload(ByteView& input);
   bool skip_failed_request(ByteView& input);
   bool block_input();
+
+  // Returns false if the request waits for memory, for the output or for other operations.
+  bool try_start_operation(RequestIterator request);
+  OperationKind get_operation_kind(const Request& request) const;
+  bool has_running_operation() const { return operations_.size() > (receiving_operation_ ? 1 : 0); }
+  // `request` is the current one or the first deferred one, and starts no further operation.
+  void end_submission(RequestIterator request);
+  void drop_unstarted_part(RequestIterator request);
+  void cancel_abandoned_zeroing();
+  void abort_if_reply_is_incomplete();
+
+  void continue_deferred_queries();
+  bool has_unfinished_query() const { return !deferred_queries_.empty() || exclusive_read_; }
+  bool may_pass_queries() const { return is_output_stalled_ && socket_.has_queued_output(); }
+  bool can_charge_request();
+  // The connection's memory, except that of deferred queries and of held output.
+  size_t get_operation_memory() const;
 
   bool try_admit_request(const RequestHeader& header);
   Status check_request(const RequestHeader& header, uint64_t input_position);
@@ -197,7 +216,13 @@ class Transmission {
   uint64_t protected_input_end_ = 0;
   uint64_t rejected_input_end_ = 0;
   Error rejection_;
-  ExclusiveRead exclusive_read_ = ExclusiveRead::none;
+  // The read of several operations whose simple reply has, or is about to have, exclusive output.
+  std::optional<RequestIterator> exclusive_read_;
+  std::list<RequestIterator> deferred_queries_;  // They have operations to submit.
+  // The lowest get_operation_memory() since a query's operation was last charged.
+  size_t query_memory_ = 0;
+  const std::unique_ptr<Timer> stall_timer_;
+  bool is_output_stalled_ = false;   // Until it drains.
   uint64_t acknowledged_count_ = 0;  // Of the modifications that succeeded without a flush.
   uint64_t flushed_count_ = 0;       // Those of them that a flush has covered.
   bool has_queued_modification_reply_ = false;

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/counters.h"
+#include "protocol/stamp_table.h"
 
 namespace fencevol {
 
@@ -85,6 +86,13 @@ bool DirectClient::is_valid_reply(const DirectReply& reply) const {
   const DirectRequest& request = slots_[reply.slot]->request;
   if (std::holds_alternative<ReadBlockMask>(request.operation)) {
     return reply.result && decode<BlockMask>(reply.result->data);
+  }
+  if (reply.result && std::holds_alternative<ListOccupiedExtents>(request.operation)) {
+    return reply.result->data.size() == extents_per_group / 8;
+  }
+  if (reply.result && std::holds_alternative<CountMappedBlocks>(request.operation)) {
+    const auto counts = decode<std::vector<uint16_t>>(reply.result->data);
+    return counts && counts->size() == extents_per_group;
   }
   return !reply.result || !std::holds_alternative<DirectRead>(request.operation) ||
          reply.result->data.size() == request.range.length;

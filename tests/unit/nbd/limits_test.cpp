@@ -145,6 +145,181 @@ TEST_F(LimitsTest, RequestsInProgressAreBounded) {
   }
 }
 
+// K983.
+TEST_F(LimitsTest, UnreadBitmapRepliesAreBounded) {
+  constexpr uint32_t length = 16 * mebibyte;
+  create_disk("disk@newest", length);
+  std::vector<std::string> queries;
+  for (int index = 0; index < 30; ++index) {
+    volume.bitmap_names.push_back(std::to_string(index));
+    queries.push_back(dirty_bitmap_context_prefix + std::to_string(index));
+  }
+  TestClient& client = connect_client();
+  client.exchange_greeting();
+  client.run_option(option_structured_reply);
+  client.run_option(option_set_meta_context, make_context_query("disk@newest", queries));
+  ASSERT_EQ(client.run_option(option_go, make_export_query("disk@newest")).back().type, reply_ack);
+  client.get_stream().pause_input();
+  std::vector<uint64_t> cookies(16);
+  for (uint64_t& cookie : cookies) {
+    cookie = client.send_request({.command = command_block_status, .length = length});
+  }
+  EXPECT_LE(measure_peak_memory(), limits.connection_memory);
+  client.get_stream().resume_input();
+  for (const uint64_t cookie : cookies) {
+    EXPECT_EQ(client.receive_reply(cookie).descriptors.size(),
+              queries.size() * length / block_size);
+  }
+}
+
+// K1531. Each of these takes at least a block's size in the layers below the server.
+TEST_F(LimitsTest, ShortReadsAndTheExtentsOfZeroingsAreCharged) {
+  constexpr size_t client_count = 32;
+  limits.host_memory = mebibyte;
+  limits.reserve_memory = 0;
+  constexpr size_t max_count = mebibyte / block_size + client_count;
+  for (const uint16_t command : {command_read, command_write_zeroes}) {
+    kill_and_restart_host();
+    client_process = &start_client_process();  // The restart has made the earlier one stale.
+    std::vector<TestClient*> clients(client_count);
+    std::ranges::generate(clients, [this] { return &open_client(); });
+    get_manager().hold_operations();
+    const uint32_t length = command == command_read ? 1 : disk_size;
+    for (TestClient* client : clients) {
+      for (int index = 0; index < 64; ++index) {
+        client->send_request({.command = command, .length = length});
+      }
+    }
+    simulator.run_for(1s);
+    EXPECT_GE(get_manager().get_held_count(), client_count);
+    EXPECT_LE(get_manager().get_held_count(), max_count);
+    EXPECT_LE(get_disk().started_zeroing_size / extent_size, max_count);
+  }
+}
+
+TEST_F(LimitsTest, ZeroingThatIsSplitCoversExactlyItsRange) {
+  limits.host_memory = 0;
+  kill_and_restart_host();
+  std::ranges::fill(get_disk().data, 1);
+  constexpr uint32_t offset = 777;
+  constexpr uint32_t length = 9 * mebibyte;
+  const RequestHeader header{.command = command_write_zeroes, .offset = offset, .length = length};
+  EXPECT_EQ(open_client().run_request(header).error, 0);
+  EXPECT_TRUE(has_disk_data(offset, Bytes(length)));
+  EXPECT_EQ(std::ranges::count(get_disk().data, 0), length);
+}
+
+// K1259.
+TEST_F(LimitsTest, ZeroingOfAClosedConnectionIsCancelledUnlessADisconnectFollowsIt) {
+  for (const bool sends_disconnect : {true, false}) {
+    TestClient& client = open_client();
+    get_manager().hold_operations();
+    client.send_request({.command = command_write_zeroes, .length = 8 * mebibyte});
+    if (sends_disconnect) {
+      client.send_request({.command = command_disconnect});
+    }
+    simulator.run_for(1s);
+    client.close_stream();
+    simulator.run_for(1s);
+    get_manager().probe_handles();
+    simulator.run_for(1s);
+    EXPECT_EQ(get_disk().has_cancelled_modifications, !sends_disconnect);
+    get_manager().release_operations();
+    wait_for_connection_count(0);
+  }
+}
+
+// K971: as a proxy with blocking sends, the client reads no reply until it has sent everything.
+class BlockingSenderTest : public LimitsTest,
+                           public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  static constexpr uint32_t pair_count = 8;
+  static constexpr uint32_t read_length = 3 * mebibyte;
+  static constexpr uint64_t write_offset = 32 * mebibyte;
+
+  TestClient& send_requests() {
+    const auto [is_structured, has_memory] = GetParam();
+    limits.host_memory = has_memory ? limits.host_memory : 0;
+    limits.reserve_memory = 0;
+    kill_and_restart_host();
+    initial_data = make_random_bytes(pair_count * read_length);
+    std::ranges::copy(initial_data, get_disk().data.begin());
+    payload = make_random_bytes(mebibyte);
+    TestClient& client = open_client("disk", is_structured);
+    client.get_stream().pause_input();
+    for (uint64_t index = 0; index < pair_count; ++index) {
+      read_cookies.push_back(client.send_read(index * read_length, read_length));
+      write_cookies.push_back(client.send_write(write_offset + index * mebibyte, payload));
+    }
+    const size_t max_memory = (has_memory ? limits.connection_memory : 0) + 32 * kibibyte;
+    wait_until([&] {
+      EXPECT_LE(get_server().get_memory_usage(), max_memory);
+      return client.get_stream().get_queued_bytes() == 0;
+    });
+    return client;
+  }
+
+  void receive_replies(TestClient& client) {
+    client.get_stream().resume_input();
+    for (uint64_t index = 0; index < pair_count; ++index) {
+      const ByteView expected = ByteView(initial_data).subspan(index * read_length, read_length);
+      EXPECT_TRUE(std::ranges::equal(client.receive_reply(read_cookies[index]).data, expected));
+      EXPECT_EQ(client.receive_reply(write_cookies[index]).error, 0);
+      EXPECT_TRUE(has_disk_data(write_offset + index * mebibyte, payload));
+    }
+  }
+
+  Bytes initial_data;
+  Bytes payload;
+  std::vector<uint64_t> read_cookies;
+  std::vector<uint64_t> write_cookies;
+};
+
+TEST_P(BlockingSenderTest, GetsEveryReplyEvenAfterItsDisconnect) {
+  limits.close_timeout = 1min;
+  TestClient& client = send_requests();
+  client.send_request({.command = command_disconnect});
+  simulator.run_for(1s);
+  receive_replies(client);
+  wait_for_connection_count(0);
+}
+
+TEST_P(BlockingSenderTest, LeavesNoMemoryBehindAtItsExit) {
+  send_requests().close_stream();
+  wait_for_connection_count(0);
+  EXPECT_EQ(get_server().get_memory_usage(), 0);
+}
+
+TEST_P(BlockingSenderTest, GetsNoOtherReplyAsTheDataOfAFailedRead) {
+  TestClient& client = send_requests();
+  get_disk().failing_offset = pair_count * read_length - 1;
+  client.get_stream().resume_input();
+  for (uint32_t index = 0; index + 1 < pair_count; ++index) {
+    EXPECT_EQ(client.receive_reply(read_cookies[index]).data.size(), read_length);
+  }
+  const uint64_t cookie = client.send_request({.command = command_flush});
+  if (std::get<0>(GetParam())) {
+    EXPECT_EQ(client.receive_reply(read_cookies.back()).error, error_io);
+    EXPECT_EQ(client.receive_reply(cookie).error, 0);
+    return;
+  }
+  client.get_stream().pause_input();
+  simulator.run_for(1s);
+  client.get_stream().resume_input();
+  ASSERT_TRUE(client.wait_for_close());
+  Bytes input;
+  while (client.has_input()) {
+    input.push_back(client.receive_bytes(1).front());
+  }
+  const ByteView expected = ByteView(initial_data).last(read_length);
+  const auto data = std::ranges::search(input, expected.first(16)).begin();
+  ASSERT_NE(data, input.end());
+  EXPECT_EQ(std::mismatch(data, input.end(), expected.begin(), expected.end()).first, input.end());
+}
+
+INSTANTIATE_TEST_SUITE_P(RepliesAndMemory, BlockingSenderTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
 TEST_F(LimitsTest, ErrorRepliesAreBounded) {
   limits.connection_memory = 2 * mebibyte;
   kill_and_restart_host();

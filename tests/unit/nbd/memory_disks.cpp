@@ -32,11 +32,14 @@ class MemoryDiskManager::Handle final : public DiskHandle {
   }
 
   void zero(uint64_t offset, uint64_t length, bool deallocate, Callback<Status> done) override {
+    disk_.started_zeroing_size += length;
     access_range(offset, length, std::move(done), [=, this] {
       std::fill_n(disk_.data.data() + offset, length, 0);
       update_extents(offset, length, deallocate);
     });
   }
+
+  void cancel_modifications() override { disk_.has_cancelled_modifications = true; }
 
   // tests/simulation tests application locks, with real lock masters.
   RangeLockId acquire_lock(const RangeLock&, bool, Callback<bool>) override { abort(); }
@@ -51,12 +54,19 @@ class MemoryDiskManager::Handle final : public DiskHandle {
     });
   }
 
-  // Returns one run for each extent, so that the server has to merge them.
-  void get_changed_ranges(std::string /*older_name*/, uint64_t /*offset*/, uint64_t /*length*/,
+  // Every second block has changed.
+  void get_changed_ranges(std::string /*older_name*/, uint64_t /*offset*/, uint64_t length,
                           Callback<Result<std::vector<AllocationRun>>> done) override {
-    done(make_error(ErrorCode::not_found, "a memory disk has no snapshot"));
+    start_operation([length, done = std::move(done)]() mutable {
+      std::vector<AllocationRun> runs;
+      while (runs.size() < length / block_size) {
+        runs.push_back({block_size, runs.size() % 2 == 0});
+      }
+      done(std::move(runs));
+    });
   }
 
+  // Returns one run for each extent, so that the server has to merge them.
   void get_allocation(uint64_t offset, uint64_t length,
                       Callback<Result<std::vector<AllocationRun>>> done) override {
     start_operation([=, this, done = std::move(done)]() mutable {

@@ -22,12 +22,15 @@ struct MemoryDisk {
   // An operation whose range includes this offset fails with `failure_code`.
   std::optional<uint64_t> failing_offset;
   ErrorCode failure_code = ErrorCode::corruption;
+  uint64_t started_zeroing_size = 0;
+  bool has_cancelled_modifications = false;
 };
 
 // Outlives host epochs and processes.
 struct MemoryVolume : std::map<std::string, MemoryDisk> {
   ClientEvidence evidence;
   std::vector<uint64_t> reserved_disk_ids;
+  std::vector<std::string> bitmap_names;  // Of every snapshot.
   // The reads of these blocks fail with ErrorCode::unavailable.
   bool are_headers_unavailable = false;
   bool is_summary_unavailable = false;
@@ -101,7 +104,7 @@ class MemoryDiskManager final : public DiskManager {
   }
   void list_dirty_bitmaps(std::string /*name*/,
                           Callback<Result<std::vector<std::string>>> done) override {
-    done(std::vector<std::string>{});
+    done(volume_.bitmap_names);
   }
   void list_disk_usage(ListDiskUsageRequest, Callback<Result<std::vector<DiskUsage>>>,
                        Cancellation) override {

@@ -9,14 +9,28 @@ namespace {
 class InvalidReply : public ShardFixture, public testing::WithParamInterface<size_t> {
  protected:
   PrimaryMessage make_invalid_reply(const DirectRequest& request) const {
-    const std::array<PrimaryMessage, 6> replies{
+    const std::array<PrimaryMessage, 9> replies{
         LockGrant{.id = 77},
         CommitNotice{.sequence = 77},
         ReadReply{1, BlockData{BlockMask::make_full(), {}}},
         DirectReply{request.slot + 1, DirectResult{}},
         DirectReply{request.slot, DirectResult{}},
-        DirectReply{request.slot, make_error(ErrorCode::io_error, "injected")}};
+        DirectReply{request.slot, make_error(ErrorCode::io_error, "injected")},
+        DirectReply{request.slot, DirectResult{}},
+        DirectReply{request.slot, DirectResult{}},
+        DirectReply{request.slot, DirectResult{0, empty_counts}}};
     return replies.at(GetParam());
+  }
+
+  // Returns the request, and the reply of a correct primary. The last two are those of K1532.
+  static std::pair<DirectOperation, Bytes> make_query() {
+    if (GetParam() < 6) {
+      return {ReadBlockMask{}, encode(BlockMask{})};
+    }
+    if (GetParam() == 6) {
+      return {ListOccupiedExtents{}, Bytes(extents_per_group / 8)};
+    }
+    return {CountMappedBlocks{}, encode(std::vector<uint16_t>(extents_per_group))};
   }
 
   void answer_message(const HostMessageBody& body) {
@@ -29,6 +43,7 @@ class InvalidReply : public ShardFixture, public testing::WithParamInterface<siz
     }
   }
 
+  const Bytes empty_counts = encode(std::vector<uint16_t>{});
   std::unique_ptr<Connection<HostMessage, PrimaryMessage>> connection;
 };
 
@@ -48,15 +63,15 @@ TEST_P(InvalidReply, EndsTheSessionAndNotTheHost) {
   ASSERT_TRUE(listener);
   hosts[0].volume->set_view(std::make_shared<View>(faulty_view));
   const auto reply = start_operation<Result<Bytes>>([&](auto done) {
-    hosts[0].volume->execute_direct(extent, {0, extent_size}, ReadBlockMask{}, done);
+    hosts[0].volume->execute_direct(extent, {0, extent_size}, make_query().first, done);
   });
   ASSERT_TRUE(simulator.run_until([&] { return close_count == 2 || reply->has_value(); }, 1s));
   ASSERT_FALSE(reply->has_value());
   hosts[0].volume->set_view(std::make_shared<View>(view));
-  EXPECT_EQ(wait_for_result(reply), encode(BlockMask{}));
+  EXPECT_EQ(wait_for_result(reply), make_query().second);
 }
 
-INSTANTIATE_TEST_SUITE_P(Replies, InvalidReply, testing::Range<size_t>(0, 6));
+INSTANTIATE_TEST_SUITE_P(Replies, InvalidReply, testing::Range<size_t>(0, 9));
 
 }  // namespace
 }  // namespace fencevol
