@@ -8,6 +8,7 @@ namespace fencevol {
 namespace {
 
 constexpr uint64_t unawaited_probe_id = 0;
+constexpr size_t waiters_per_iteration = 1024;
 
 // Returns the resource whose holders receive a probe of `resource`.
 AdvisoryResource get_probed_resource(const AdvisoryResource& resource) {
@@ -235,18 +236,53 @@ void AdvisoryMaster::remove_lock(uint64_t number) {
 }
 
 void AdvisoryMaster::serve_waiters() {
-  std::vector<uint64_t> waiters;
-  for (const auto& [key, range] : std::exchange(removed_ranges_, {})) {
-    if (const auto found = resources_.find(key); found != resources_.end()) {
-      for (const auto& [host, waiting] : found->second.waiting) {
-        waiting.for_each_conflict(range, [&](uint64_t number) { waiters.push_back(number); });
+  std::erase_if(removed_ranges_, [this](const auto& element) {
+    const auto [waiters, is_new] = unexamined_waiters_.try_emplace(element.first);
+    if (is_new) {
+      waiters->second = list_unblocked_waiters(element.second);
+    }
+    return is_new;
+  });
+  for (auto& [key, waiters] : unexamined_waiters_) {
+    for (size_t count = 0; count < waiters_per_iteration && !waiters.empty(); ++count) {
+      increment_counter<"lock.advisory_waiter_examined">();
+      const auto entry = entries_.find(waiters.front());
+      waiters.pop_front();
+      if (entry != entries_.end() && !entry->second.is_granted) {
+        process_waiter(entry->first);
       }
     }
   }
-  std::ranges::sort(waiters);
-  for (const uint64_t number : waiters) {
-    process_waiter(number);
+  std::erase_if(unexamined_waiters_, [](const auto& element) { return element.second.empty(); });
+  if (!unexamined_waiters_.empty() || !removed_ranges_.empty()) {
+    serve_timer_->start_unless_pending(0ns);
   }
+}
+
+std::deque<uint64_t> AdvisoryMaster::list_unblocked_waiters(const AdvisoryLock& range) const {
+  if (!awaited_resources_.contains(range.resource)) {
+    return {};
+  }
+  const HostIndexes& indexes = resources_.at(range.resource).waiting;
+  uint64_t first_number = UINT64_MAX;
+  for (const auto& [host, waiting] : indexes) {
+    first_number = std::min(first_number, waiting.find_first_conflict(range));
+  }
+  if (first_number == UINT64_MAX) {
+    return {};
+  }
+  // Such a lock blocks all later ones in `range`, whether it is granted or keeps waiting.
+  if (const AdvisoryRequest& first = entries_.at(first_number).request;
+      first.wait && first.lock.mode == LockMode::exclusive && first.lock.begin <= range.begin &&
+      first.lock.end >= range.end) {
+    return {first_number};
+  }
+  std::deque<uint64_t> numbers;
+  for (const auto& [host, waiting] : indexes) {
+    waiting.for_each_conflict(range, [&](uint64_t number) { numbers.push_back(number); });
+  }
+  std::ranges::sort(numbers);
+  return numbers;
 }
 
 std::optional<uint64_t> AdvisoryMaster::insert_entry(const Entry& entry) {

@@ -1,6 +1,7 @@
 // Grants advisory locks and relays probes to their holders.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -83,7 +84,10 @@ class AdvisoryMaster {
   void remove_locks(HostId host, Function<bool(Entry&)> is_removed);
   // Erases the entry, and leaves the waiters behind it to serve_waiters().
   void remove_lock(uint64_t number);
+  // Examines a bounded number of each resource's waiters, and the rest in later iterations.
   void serve_waiters();
+  // Lists, by number, the waiters that the removal of the locks within `range` may have unblocked.
+  std::deque<uint64_t> list_unblocked_waiters(const AdvisoryLock& range) const;
   // Returns the entry's number, or nothing if the host already has a lock with that id.
   std::optional<uint64_t> insert_entry(const Entry& entry);
   void erase_entry(uint64_t number);
@@ -117,6 +121,8 @@ class AdvisoryMaster {
   uint64_t next_probe_id_ = 1;
   // For each resource, a lock that covers those removed since the last serve_waiters().
   std::map<AdvisoryResource, AdvisoryLock> removed_ranges_;
+  // The waiters that serve_waiters() has yet to examine. Some may be granted or erased by then.
+  std::map<AdvisoryResource, std::deque<uint64_t>> unexamined_waiters_;
   std::unique_ptr<Timer> serve_timer_;
 };
 

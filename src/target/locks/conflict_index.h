@@ -1,13 +1,15 @@
 // Finds the advisory locks of one resource that conflict with a given lock, without visiting the
-// others. Locks are grouped by mode and by the magnitude of their length, so within a group only
-// those that begin shortly before a range, or in it, can overlap it.
+// others, whatever their ranges.
+//
+// A lock's level is that of the smallest aligned block of 2^level bytes that contains it, so it
+// crosses the middle of that block. Within one level, a range therefore overlaps the locks whose
+// first bytes lie in one interval, and those whose last bytes lie in another. Both are intervals of
+// one search tree, whose nodes have the lowest number of their subtrees.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <ext/pb_ds/assoc_container.hpp>
 
-#include <algorithm>
-#include <bit>
-#include <map>
+#include <functional>
 
 #include "protocol/operations.h"
 
@@ -16,73 +18,58 @@ namespace fencevol {
 class ConflictIndex {
  public:
   // `number` identifies the lock.
-  void insert_lock(const AdvisoryLock& lock, uint64_t number) {
-    groups_[get_group_key(lock)][{lock.begin, number}] = lock.end;
-  }
+  void insert_lock(const AdvisoryLock& lock, uint64_t number);
+  void erase_lock(const AdvisoryLock& lock, uint64_t number);
+  bool is_empty() const { return tree_.empty(); }
 
-  void erase_lock(const AdvisoryLock& lock, uint64_t number) {
-    const auto group = groups_.find(get_group_key(lock));
-    group->second.erase({lock.begin, number});
-    if (group->second.empty()) {
-      groups_.erase(group);
-    }
-  }
-
-  bool is_empty() const { return groups_.empty(); }
-
+  // Returns the lowest number of a lock that conflicts with `lock`, or UINT64_MAX.
+  uint64_t find_first_conflict(const AdvisoryLock& lock) const;
   // Considers only the locks whose number is below `end_number`.
   bool has_conflict(const AdvisoryLock& lock, uint64_t end_number = UINT64_MAX) const {
-    return find_conflict(lock, end_number, [](uint64_t) { return true; });
+    return find_first_conflict(lock) < end_number;
   }
-
   // Whether a lock of this index conflicts with one of `other`.
-  bool has_conflict_with(const ConflictIndex& other) const {
-    return std::ranges::any_of(groups_, [&other](const auto& group) {
-      return std::ranges::any_of(group.second, [&](const auto& lock) {
-        return other.has_conflict(
-            {.begin = lock.first.first, .end = lock.second, .mode = group.first.first});
-      });
-    });
-  }
-
-  template <class Visitor>
-  void for_each_conflict(const AdvisoryLock& lock, Visitor visit) const {
-    find_conflict(lock, UINT64_MAX, [&visit](uint64_t number) {
-      visit(number);
-      return false;
-    });
-  }
+  bool has_conflict_with(const ConflictIndex& other) const;
+  void for_each_conflict(const AdvisoryLock& lock,
+                         const std::function<void(uint64_t)>& visit) const;
 
  private:
-  using GroupKey = std::pair<LockMode, uint64_t>;  // The mode, and a bound of the lengths.
-  using Group = absl::btree_map<std::pair<uint64_t, uint64_t>, uint64_t>;  // (begin, number) -> end
+  struct Key {
+    LockMode mode{};
+    uint8_t level = 0;
+    bool is_last_byte = false;
+    uint64_t offset = 0;
+    uint64_t number = 0;
 
-  static GroupKey get_group_key(const AdvisoryLock& lock) {
-    return {lock.mode, UINT64_MAX >> std::countl_zero((lock.end - lock.begin) | 1)};
-  }
+    auto operator<=>(const Key&) const = default;
+  };
 
-  // Calls `matches` with each conflicting lock's number below `end_number`, until it returns true.
-  template <class Predicate>
-  bool find_conflict(const AdvisoryLock& lock, uint64_t end_number, Predicate matches) const {
-    for (const auto& [key, group] : groups_) {
-      const auto [mode, max_length] = key;
-      if (mode == LockMode::shared && lock.mode == LockMode::shared) {
-        continue;
+  // The node update policy of the tree.
+  template <class ConstNode, class Node, class Compare, class Allocator>
+  struct MinNumberUpdate {
+    using metadata_type = uint64_t;  // NOLINT(readability-identifier-naming): the library's name.
+
+    void operator()(Node node, ConstNode end) const {
+      uint64_t number = (*node)->first.number;
+      for (const ConstNode child : {node.get_l_child(), node.get_r_child()}) {
+        number = child == end ? number : std::min(number, child.get_metadata());
       }
-      auto next = group.lower_bound({lock.begin - std::min(lock.begin, max_length), 0});
-      while (next != group.end() && next->first.first < lock.end) {
-        const auto [begin, number] = next->first;
-        if (number >= end_number) {
-          next = group.upper_bound({begin, UINT64_MAX});
-        } else if ((next++)->second > lock.begin && matches(number)) {
-          return true;
-        }
-      }
+      const_cast<uint64_t&>(node.get_metadata()) = number;
     }
-    return false;
-  }
+  };
 
-  std::map<GroupKey, Group> groups_;
+  // The value is the lock's end.
+  using Tree =
+      __gnu_pbds::tree<Key, uint64_t, std::less<>, __gnu_pbds::rb_tree_tag, MinNumberUpdate>;
+
+  static Key make_key(const AdvisoryLock& lock, uint64_t number, bool is_last_byte);
+  // Calls `visit` with the first and the last key of each interval of conflicting locks.
+  template <class Visitor>
+  void for_each_interval(const AdvisoryLock& lock, Visitor visit) const;
+  // A null bound is known to hold for the whole subtree of `node`.
+  uint64_t find_min_number(Tree::node_const_iterator node, const Key* first, const Key* last) const;
+
+  Tree tree_;
 };
 
 }  // namespace fencevol

@@ -132,6 +132,34 @@ TEST_F(AdvisoryMasterTest, ReportsAndCancelsManyWaitersOfManyHolders) {
   EXPECT_TRUE(list_blockers().empty());
 }
 
+TEST_F(AdvisoryMasterTest, AReleaseExaminesOnlyTheFirstWaiterOfAConvoy) {
+  constexpr uint64_t lock_count = 1000;
+  for (uint64_t index = 0; index < lock_count; ++index) {
+    ASSERT_EQ(request_lock(host_a, 0, 10, LockMode::exclusive).has_value(), index == 0);
+  }
+  const uint64_t examined_count = get_counters()["lock.advisory_waiter_examined"];
+  for (uint64_t released_id = 1; released_id < lock_count; ++released_id) {
+    master.release_lock(host_a, released_id);
+    simulator.run_for(100ms);
+    ASSERT_EQ(sender.take_message<AdvisoryReply>(host_a).value().id, released_id + 1);
+  }
+  EXPECT_LE(get_counters()["lock.advisory_waiter_examined"] - examined_count, lock_count);
+}
+
+TEST_F(AdvisoryMasterTest, ServesManyWaitersInSeveralIterations) {
+  constexpr uint64_t waiter_count = 10'000;
+  ASSERT_EQ(request_lock(host_a, 0, waiter_count, LockMode::exclusive), true);
+  for (uint64_t index = 0; index < waiter_count; ++index) {
+    ASSERT_EQ(request_lock(host_b, index, index + 1, LockMode::exclusive), std::nullopt);
+  }
+  master.release_lock(host_a, 1);
+  ASSERT_TRUE(simulator.run_until([&] { return sender.has_message(host_b); }));
+  EXPECT_LT(master.get_served_count(), waiter_count / 2);
+  master.release_lock(host_b, id);
+  simulator.run_for(1s);
+  EXPECT_EQ(master.get_served_count(), waiter_count);
+}
+
 TEST_F(AdvisoryMasterTest, AnswersAProbeOnceEveryOtherHolderHasAnsweredOrIsDropped) {
   for (const HostId host : {host_a, host_b, host_c}) {
     EXPECT_EQ(request_lock(host, 0, 10, LockMode::shared), true);

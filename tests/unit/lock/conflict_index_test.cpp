@@ -28,6 +28,9 @@ TEST(ConflictIndexTest, FindsTheSameConflictsAsAScan) {
     std::multiset<uint64_t> found;
     index.for_each_conflict(lock, [&found](uint64_t other) { found.insert(other); });
     ASSERT_EQ(found, expected);
+    const uint64_t end_number = number - std::min<uint64_t>(number, random() % 100);
+    ASSERT_EQ(index.has_conflict(lock, end_number),
+              !expected.empty() && *expected.begin() < end_number);
 
     index.insert_lock(lock, number);
     locks[number] = lock;
@@ -40,6 +43,21 @@ TEST(ConflictIndexTest, FindsTheSameConflictsAsAScan) {
     index.erase_lock(lock, number);
   }
   EXPECT_TRUE(index.is_empty());
+}
+
+// K1241: linear searches would take 10^11 steps.
+TEST(ConflictIndexTest, SkipsLocksThatEndJustBeforeTheRangeOrAreLater) {
+  constexpr uint64_t lock_count = 300'000;
+  constexpr uint64_t length = 1 << 20;
+  ConflictIndex index;
+  for (uint64_t number = 0; number < lock_count; ++number) {
+    index.insert_lock({.begin = number, .end = number + length, .mode = LockMode::exclusive},
+                      number);
+  }
+  for (uint64_t number = 0; number < lock_count; ++number) {
+    ASSERT_FALSE(index.has_conflict({.begin = lock_count + length, .mode = LockMode::shared}));
+    ASSERT_FALSE(index.has_conflict({.begin = number + length, .mode = LockMode::shared}, number));
+  }
 }
 
 }  // namespace
