@@ -132,6 +132,9 @@ Status LockClient::check_waiter(const Waiter& waiter) {
 
 // No recall takes a granted upgrade, so only a waiter that is sure to use it may keep one.
 void LockClient::drop_unneeded_upgrades(Activity& activity) {
+  if (activity.overdue_upgrades.is_empty() && activity.granted_upgrades.is_empty()) {
+    return;
+  }
   BlockMask needed;
   for (const Waiter& waiter : activity.waiters) {
     if (waiter.request.mode == LockMode::exclusive && !waiter.request.allows_direct) {
@@ -171,6 +174,10 @@ void LockClient::handle_grant(const LockGrant& grant) {
                      std::erase_if(extent->activity->requests, is_answered) == 1,
                  "grant {} for extent {} answers no request", grant.id, grant.added.extent);
   --request_count_;
+  extent->activity->requested = {};
+  for (const LockRequest& request : extent->activity->requests) {
+    extent->activity->requested.add_request(request);
+  }
   if (!grant.direct_blocks.is_empty()) {
     set_direct_blocks({extent->index, grant.direct_blocks});
     process_extent(extent->index);
@@ -278,8 +285,10 @@ bool LockClient::try_release_lock(const BlockSet& blocks) {
   if (extent->activity && std::ranges::any_of(extent->activity->requests, is_overlapping)) {
     return false;
   }
-  if (extent->rights.get_readable().intersects(blocks.mask)) {
-    add_recall(*extent, {blocks.mask, blocks.mask});
+  // Each of thousands of readers can ask for the same release, which must not visit the waiters.
+  const LockRights rights = extent->rights & LockRights{blocks.mask, blocks.mask};
+  if (!(extent->activity ? rights - extent->activity->recalled : rights).is_empty()) {
+    add_recall(*extent, rights);
   }
   return true;
 }
@@ -375,9 +384,8 @@ void LockClient::process_extent(ExtentIndex index, uint64_t granted_id) {
   Activity& activity = *extent->activity;
   activity.is_scheduled = false;
   activity.is_processing = true;
-  do {
-    release_recalled_rights(*extent);
-  } while (run_first_ready_waiter(*extent, granted_id));
+  while (run_ready_waiters(*extent, granted_id)) {
+  }
   activity.is_processing = false;
   free_if_idle(*extent);
 }
@@ -396,62 +404,91 @@ BlockMask LockClient::get_arriving_blocks(const Extent& extent) const {
   return blocks;
 }
 
-// Runs one waiter, because its callback can change everything. If none is ready, requests the
-// missing rights and returns false.
-bool LockClient::run_first_ready_waiter(Extent& extent, uint64_t granted_id) {
+// One pass, so that the blocked waiters are not visited again for each one that runs. A callback
+// can append waiters, and unblock earlier ones. Returns false if none has run, and then every
+// missing right is requested.
+bool LockClient::run_ready_waiters(Extent& extent, uint64_t granted_id) {
   Activity& activity = *extent.activity;
-  const BlockMask arriving = get_arriving_blocks(extent);
+  release_recalled_rights(extent);
+  BlockMask arriving = get_arriving_blocks(extent);
   LockRights awaited;
-  for (auto waiter = activity.waiters.begin(); waiter != activity.waiters.end(); ++waiter) {
+  bool has_run_waiter = false;
+  for (auto waiter = activity.waiters.begin(); waiter != activity.waiters.end();) {
     const PinRequest& request = waiter->request;
-    if (Status status = check_waiter(*waiter); !status) {
-      increment_counter<"lock.wait_abandoned">();
-      Callback<PinResult> done = std::move(waiter->done);
-      activity.waiters.erase(waiter);
-      drop_unneeded_upgrades(activity);
-      done({.status = std::move(status)});
-      return true;
-    }
     const bool is_first = !is_queued(activity, awaited, request.blocks.mask, request.mode);
     const bool is_granted = granted_id != 0 && waiter->request_id == granted_id;
-    const bool is_ready = is_first && is_pinnable(extent, request.blocks, request.mode) &&
-                          (is_granted || !arriving.intersects(request.read_blocks));
-    if (is_ready || (request.allows_direct && is_direct(request.blocks))) {
-      PinResult result{.is_direct = !is_ready};
-      if (is_ready) {
-        mark_used(extent, request.mode);
-        add_pin(extent, request.blocks.mask, request.mode);
-        if (is_granted && waiter->has_carried_read) {
-          result.read_id = granted_id;
-        }
+    std::optional<PinResult> result =
+        try_finish_wait(extent, *waiter, is_first, is_granted, arriving);
+    if (!result) {
+      if (is_first) {
+        request_lock(extent, *waiter);
       }
-      Callback<PinResult> done = std::move(waiter->done);
-      activity.waiters.erase(waiter);
-      done(result);
-      return true;
+      awaited.add_blocks(request.blocks.mask, request.mode);
+      ++waiter;
+      continue;
     }
-    if (is_first) {
-      request_lock(extent, *waiter);
+    Callback<PinResult> done = std::move(waiter->done);
+    waiter = activity.waiters.erase(waiter);
+    if (!result->status) {
+      drop_unneeded_upgrades(activity);
     }
-    awaited.add_blocks(request.blocks.mask, request.mode);
+    done(std::move(*result));
+    has_run_waiter = true;
+    release_recalled_rights(extent);
+    arriving = get_arriving_blocks(extent);
   }
-  activity.awaited = awaited;
-  return false;
+  if (!has_run_waiter) {
+    activity.awaited = awaited;
+  }
+  return has_run_waiter;
+}
+
+// Returns nothing if `waiter` must keep waiting.
+std::optional<PinResult> LockClient::try_finish_wait(Extent& extent, const Waiter& waiter,
+                                                     bool is_first, bool is_granted,
+                                                     const BlockMask& arriving) {
+  const PinRequest& request = waiter.request;
+  if (Status status = check_waiter(waiter); !status) {
+    increment_counter<"lock.wait_abandoned">();
+    return PinResult{.status = std::move(status)};
+  }
+  if (is_first && is_pinnable(extent, request.blocks, request.mode) &&
+      (is_granted || !arriving.intersects(request.read_blocks))) {
+    mark_used(extent, request.mode);
+    add_pin(extent, request.blocks.mask, request.mode);
+    return PinResult{.read_id = is_granted && waiter.has_carried_read ? waiter.request_id : 0};
+  }
+  if (request.allows_direct && is_direct(request.blocks)) {
+    return PinResult{.is_direct = true};
+  }
+  return std::nullopt;
+}
+
+// Whether one request covers `needed`. The union decides that for a single block.
+bool LockClient::is_requested(const Activity& activity, const PinRequest& needed) {
+  const BlockMask passed =
+      needed.mode == LockMode::shared ? activity.overdue_upgrades : BlockMask{};
+  const BlockMask covered =
+      (activity.requested.exclusive - passed) |
+      (needed.mode == LockMode::shared ? activity.requested.shared : BlockMask{});
+  const auto covers_waiter = [&](const LockRequest& request) {
+    return request.mode >= needed.mode &&
+           (request.blocks.mask - (request.mode > needed.mode ? passed : BlockMask{}))
+               .contains(needed.blocks.mask);
+  };
+  return covered.contains(needed.blocks.mask) &&
+         (needed.blocks.mask.count_blocks() == 1 ||
+          std::ranges::any_of(activity.requests, covers_waiter));
 }
 
 // Sends a request only if the grant would let the waiter run at once.
 void LockClient::request_lock(Extent& extent, Waiter& waiter) {
   Activity& activity = *extent.activity;
   const PinRequest& needed = waiter.request;
-  const auto covers_waiter = [&](const LockRequest& request) {
-    const BlockMask passed = request.mode > needed.mode ? activity.overdue_upgrades : BlockMask{};
-    return request.mode >= needed.mode &&
-           (request.blocks.mask - passed).contains(needed.blocks.mask);
-  };
   if ((activity.pinned.get_conflicting(needed.mode) | activity.recalled.get_readable())
           .intersects(needed.blocks.mask) ||
       extent.rights.get_blocks(needed.mode).contains(needed.blocks.mask) ||
-      std::ranges::any_of(activity.requests, covers_waiter)) {
+      is_requested(activity, needed)) {
     return;
   }
   // A read that spans several prefetches needs the lock, but not their data once more.
@@ -473,6 +510,7 @@ void LockClient::request_lock(Extent& extent, Waiter& waiter) {
   sender_.send_message(activity.requests.emplace_back(
       LockRequest{waiter.request_id, needed.blocks, needed.mode, needed.allows_direct,
                   waiter.has_carried_read ? needed.read_blocks : BlockMask{}, priority}));
+  activity.requested.add_request(activity.requests.back());
   // Such a waiter leaves the queue only with its pin, or with an error.
   if (needed.mode == LockMode::exclusive && !needed.allows_direct &&
       needed.blocks.mask.count_blocks() == 1 &&

@@ -119,6 +119,16 @@ class LockClient {
     bool is_refused = false;
   };
 
+  // The union of the blocks of an extent's requests, for each mode.
+  struct RequestedBlocks {
+    void add_request(const LockRequest& request) {
+      (request.mode == LockMode::exclusive ? exclusive : shared) |= request.blocks.mask;
+    }
+
+    BlockMask shared;
+    BlockMask exclusive;
+  };
+
   // The state of an extent that is in use or in transition. Pooled; all zeros when idle.
   struct Activity {
     bool is_idle() const {
@@ -130,6 +140,7 @@ class LockClient {
     std::list<Waiter> waiters;
     LockRights awaited;  // A superset of what `waiters` ask for.
     std::vector<LockRequest> requests;
+    RequestedBlocks requested;
     BlockMask overdue_upgrades;  // Shared pins pass the waiters for these blocks.
     // Overdue upgrades that are granted. No recall takes them before their waiter has run.
     BlockMask granted_upgrades;
@@ -172,10 +183,13 @@ class LockClient {
 
   void process_extent(ExtentIndex index, uint64_t granted_id = 0);
   BlockMask get_arriving_blocks(const Extent& extent) const;
-  bool run_first_ready_waiter(Extent& extent, uint64_t granted_id);
+  bool run_ready_waiters(Extent& extent, uint64_t granted_id);
+  std::optional<PinResult> try_finish_wait(Extent& extent, const Waiter& waiter, bool is_first,
+                                           bool is_granted, const BlockMask& arriving);
   static Status check_waiter(const Waiter& waiter);
   static void drop_unneeded_upgrades(Activity& activity);
   void schedule_extent(Extent& extent);
+  static bool is_requested(const Activity& activity, const PinRequest& needed);
   void request_lock(Extent& extent, Waiter& waiter);
   void promote_requests(Activity& activity, const BlockMask& blocks);
   void mark_overdue_upgrades();

@@ -47,5 +47,28 @@ TEST_F(WidenedGrantTest, APendingRecallEndsThatWait) {
   EXPECT_EQ(read_ids, (std::vector<uint64_t>{1, 0}));
 }
 
+using ManyWaitersTest = WidenedGrantTest;
+
+// K981: each visit of a waiter asks for its cancellation.
+TEST_F(ManyWaitersTest, AGrantVisitsEachBlockedWaiterAFewTimes) {
+  constexpr size_t waiter_count = 2000;
+  constexpr ExtentIndex busy_extent = extent + 1;
+  size_t visit_count = 0;
+  size_t pin_count = 0;
+  const Cancellation cancellation{[&visit_count] { return ++visit_count == 0; }};
+  for (const uint32_t offset : {0, 1}) {
+    for (size_t index = 0; index < waiter_count; ++index) {
+      client.pin({.blocks = {busy_extent, BlockMask::make_single(offset)},
+                  .mode = LockMode::shared,
+                  .options = {.cancellation = &cancellation}},
+                 [&pin_count](const PinResult&) { ++pin_count; });
+    }
+  }
+  visit_count = 0;
+  client.handle_grant({request_id, {busy_extent, {BlockMask::make_single(1), {}}}});
+  EXPECT_EQ(pin_count, waiter_count);
+  EXPECT_LE(visit_count, 4 * waiter_count);
+}
+
 }  // namespace
 }  // namespace fencevol
