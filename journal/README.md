@@ -101,6 +101,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [fault-table](fault-table.md): Every fault at full load, and the comparison with Ceph
 - [failover-stalls](failover-stalls.md): The stalls at the failure of a target or a host
 - [isolation](isolation.md): The tail beside a disk that floods, during a resync, and under overload
+- [bounded-turns](bounded-turns.md): A budget for each turn of a host's loop, and queues for each client
 - [fair-scheduler](fair-scheduler.md): One rate for each disk, in place of the write-back's windows
 - [fix-costs](fix-costs.md): What the fixes of release 0.4.0 cost the main job
 - [fleet-variants](fleet-variants.md): What databases, bursts and large or misaligned requests cost, and what reduced it

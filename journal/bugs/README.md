@@ -69,6 +69,9 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K48](K48-failing-standard-streams.md): Commands aborted when their terminal closed or their output was full
 - [K49](K49-lock-timeouts.md): Lock requests outlasted their timeouts
 - [K50](K50-slow-stop.md): A slow metrics client or a blocked log made a stop take 70 s
+- [K980](K980-unbounded-turns.md): Pipelined trims, block status or a burst of opens got a host fenced
+- [K981](K981-quadratic-lock-waiters.md): A host with 8,000 attachments was fenced again and again after a restart
+- [K1241](K1241-linear-lock-searches.md): Chosen ranges made each search of the lock master linear
 - [K51](K51-bursts-of-opens-and-lists.md): Bursts of opens or export lists stalled a host
 - [K52](K52-recovery-in-a-full-store.md): No disk opened after a rollback in a full store
 - [K53](K53-short-cut-fences-host.md): A cut of one second fenced a host after its link was back

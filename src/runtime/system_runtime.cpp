@@ -19,6 +19,7 @@
 #include "runtime/file/mapped_region.h"
 #include "runtime/file/mount_points.h"
 #include "runtime/file/system_files.h"
+#include "runtime/loop/work_scheduler.h"
 #include "runtime/net/acceptor.h"
 #include "runtime/net/network.h"
 #include "runtime/net/socket_stream.h"
@@ -35,7 +36,7 @@ struct CpuPool {
   std::atomic<size_t> claim_count = 0;
 };
 
-class SystemLoop final : public EventLoop {
+class SystemLoop final : public ScheduledLoop {
  public:
   SystemLoop(Reactor& reactor, Network& network, FileTable& files, CpuPool& cpus)
       : reactor_(reactor), network_(network), files_(files), cpus_(cpus) {

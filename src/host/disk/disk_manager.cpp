@@ -12,6 +12,7 @@
 #include "host/disk/repair/metadata_check.h"
 #include "host/disk/repair/metadata_repair.h"
 #include "runtime/loop/concurrency.h"
+#include "runtime/loop/work_scheduler.h"
 
 namespace fencevol {
 namespace {
@@ -486,6 +487,20 @@ class DiskManagerImpl final : public DiskManager {
     co_return co_await probe;
   }
 
+  // A snapshot that this host takes meanwhile has set the chain first.
+  Task<Status> load_chain(OpenDiskTable::Reference& reference, CatalogEntry entry) {
+    if (reference.get_chain().has_chain()) {
+      co_return {};
+    }
+    Result<LayerChain> chain = co_await catalog_.read_chain(std::move(entry));
+    if (!chain) {
+      co_return forward_error(chain);
+    }
+    reference.get_chain().set_initial_chain(std::move(*chain));
+    reference.keep_cache_locks();
+    co_return {};
+  }
+
   // The open lock precedes the probe, so of two concurrent opens at least one sees the other.
   Task<Result<ProbedDisk>> lock_and_probe_disk(std::string name, DiskOpener opener,
                                                Function<bool()>& is_client_closed) {
@@ -512,14 +527,11 @@ class DiskManagerImpl final : public DiskManager {
     if (entry->is_deleted) {
       co_return make_error(ErrorCode::not_found, "disk '{}' does not exist", name);
     }
-    // A snapshot that this host takes meanwhile has set the chain first.
     if (!reference->get_chain().has_chain()) {
-      Result<LayerChain> chain = co_await catalog_.read_chain(*entry);
-      if (!chain) {
-        co_return forward_error(chain);
+      Task<Status> load = reference->get_chain_loader().run_task(load_chain(*reference, *entry));
+      if (const Status status = co_await load; !status) {
+        co_return forward_error(status);
       }
-      reference->get_chain().set_initial_chain(std::move(*chain));
-      reference->keep_cache_locks();
     }
     if (entry->is_disk()) {
       allocator_.request_extents(map_.get_home_shard(entry->get_head_id(), 0));
@@ -563,6 +575,7 @@ class DiskManagerImpl final : public DiskManager {
 
   Task<Result<std::unique_ptr<ClientHandle>>> create_handle(ProbedDisk& disk, bool is_reopened,
                                                             Function<bool()> is_client_closed) {
+    co_await wait_for_step(store_.get_context().loop, {WorkFlow::Kind::disk, disk.info.id});
     std::shared_ptr<WriterGate> gate = writers_.get_gate(disk.info.id);
     Task<Result<DiskHeader>> header_task =
         is_reopened ? catalog_.read_header(disk.info.id) : catalog_.record_open(disk.info.id);

@@ -3,6 +3,7 @@
 #include "base/counters.h"
 #include "base/log.h"
 #include "host/nbd/limits.h"
+#include "runtime/loop/work_scheduler.h"
 
 namespace fencevol::nbd {
 namespace {
@@ -364,6 +365,7 @@ Task<Status> AttachmentTable::resume_until_decided(EntryPointer entry) {
 // P7: the reservation proves that no write is lost, so it ends before the first request. The same
 // commit outdates every copy of the registry that lists the attachment as suspended.
 Task<Status> AttachmentTable::resume_entry(Entry& entry) {
+  co_await wait_for_step(loop_, {WorkFlow::Kind::resumption});
   SavedAttachment& record = records_.at(entry.key);
   Status status;
   if (!entry.attachment) {

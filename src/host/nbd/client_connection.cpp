@@ -166,6 +166,25 @@ void ClientConnection::on_drain() {
   }
 }
 
+bool ClientConnection::try_start_step(TimePoint now) {
+  if (is_waiting_for_slice()) {
+    return false;
+  }
+  if (!server_.scheduler.try_start_step(now)) {
+    server_.scheduler.enqueue_waiter({WorkFlow::Kind::process, client_pid_}, *this);
+  }
+  return !is_waiting_for_slice();
+}
+
+void ClientConnection::resume_work() {
+  socket_.destroy_retired_stream();
+  consume_input({});
+  socket_.deliver_input();
+  if (state_ != State::serving) {
+    schedule_progress();
+  }
+}
+
 void ClientConnection::start_close() {
   if (state_ == State::serving) {
     state_ = State::closing;
@@ -328,6 +347,7 @@ void ClientConnection::continue_close() {
 }
 
 Task<> ClientConnection::close_disk() {
+  co_await wait_for_step(server_.loop, {WorkFlow::Kind::process, client_pid_});
   co_await wait_for_promise_end();
   co_await wait_for_exiting_holders();
   if (transmission_) {
@@ -416,6 +436,8 @@ bool ClientConnection::check_client_closed() {
       return false;
     }
     has_timed_out_ = true;  // As in close_if_client_exited().
+  } else if (!try_start_step(server_.loop.get_time())) {
+    socket_.retire_stream();  // One scan can find thousands of closed clients.
   }
   increment_counter<"nbd.closed_client_found_by_probe">();
   abort_connection();

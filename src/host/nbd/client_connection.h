@@ -13,6 +13,7 @@
 #include "host/nbd/lock_protection.h"
 #include "host/nbd/pair_router.h"
 #include "host/nbd/transmission.h"
+#include "runtime/loop/work_scheduler.h"
 
 namespace fencevol::nbd {
 
@@ -29,6 +30,7 @@ struct ServerState {
   Limits limits;
 
   EventLoop& loop = context.loop;
+  WorkScheduler& scheduler = get_work_scheduler(loop);
   PairRouter router{loop};
   AttachmentService attachments{context, router};
   LockTokenTable lock_tokens{loop};
@@ -47,7 +49,9 @@ struct ServerState {
   Condition holder_exits_finished;
 };
 
-class ClientConnection final : private StreamHandler, private ConnectionControl {
+class ClientConnection final : private StreamHandler,
+                               private ConnectionControl,
+                               private WorkScheduler::Waiter {
  public:
   // `on_finished` is the last call, from the event loop. It destroys the connection.
   ClientConnection(ServerState& server, std::unique_ptr<Stream> stream,
@@ -123,6 +127,9 @@ class ClientConnection final : private StreamHandler, private ConnectionControl 
   void on_drain() override;
 
   void schedule_progress() override { progress_timer_->start_unless_pending(0s); }
+  bool try_start_step(TimePoint now) override;
+  bool is_waiting_for_slice() const override { return is_linked(); }
+  void resume_work() override;
   void start_close() override;
   void bind_pair(const PairReference& pair) override;
   void close_if_client_exited() override;

@@ -4,8 +4,17 @@
 #include <utility>
 
 #include "base/gather.h"
+#include "runtime/net/deliverable_stream.h"
 
 namespace fencevol::nbd {
+namespace {
+
+class DiscardingHandler final : public StreamHandler {
+  size_t on_data(ByteView data) override { return data.size(); }
+  void on_close(const Error& /*error*/) override {}
+};
+
+}  // namespace
 
 ClientSocket::ClientSocket(std::unique_ptr<Stream> stream, const Limits& limits,
                            MemoryAccount& account, uint32_t pid)
@@ -31,6 +40,15 @@ void ClientSocket::close_stream() {
   release_sent_output();
 }
 
+void ClientSocket::retire_stream() {
+  static DiscardingHandler handler;
+  if (stream_) {
+    retired_stream_ = std::move(stream_);
+    retired_stream_->set_handler(handler);
+    release_sent_output();
+  }
+}
+
 bool ClientSocket::is_peer_closed() const {
   return !stream_ || stream_->is_peer_closed();
 }
@@ -43,6 +61,12 @@ void ClientSocket::set_input_paused(bool is_paused) {
     stream_->pause_input();
   } else {
     stream_->resume_input();
+  }
+}
+
+void ClientSocket::deliver_input() {
+  if (stream_) {
+    dynamic_cast<DeliverableStream&>(*stream_).deliver_input();
   }
 }
 

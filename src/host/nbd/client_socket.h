@@ -26,12 +26,18 @@ class ClientSocket {
 
   // Drops unread input and unsent output. Later output is discarded.
   void close_stream();
+  // As close_stream(), but leaves its system calls to destroy_retired_stream(). Requires
+  // is_peer_closed(), so that no client waits for them.
+  void retire_stream();
+  void destroy_retired_stream() { retired_stream_.reset(); }
   // Also true after close_stream().
   bool is_peer_closed() const;
   bool has_unread_input() const { return stream_ && stream_->has_unread_input(); }
   size_t count_unread_input() const { return stream_ ? stream_->count_unread_input() : 0; }
   bool has_unread_output() const { return stream_ && stream_->has_unread_output(); }
   void set_input_paused(bool is_paused);
+  // As DeliverableStream::deliver_input().
+  void deliver_input();
 
   // Appends the concatenation of `parts` and `data` to the output, and charges for it until it is
   // sent.
@@ -84,6 +90,7 @@ class ClientSocket {
   }
 
   std::unique_ptr<Stream> stream_;
+  std::unique_ptr<Stream> retired_stream_;
   const Limits& limits_;
   MemoryAccount* account_;
   size_t* process_usage_;  // In `account_`.

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "base/time.h"
 #include "protocol/export_name.h"
 
 namespace fencevol::nbd {
@@ -20,6 +21,10 @@ class ConnectionControl {
  public:
   // Makes the connection call consume_input() again, from the event loop.
   virtual void schedule_progress() = 0;
+  // As WorkScheduler::try_start_step(). After a failure, consume_input() is called again in a slice
+  // of the client's process, and is_waiting_for_slice() until then.
+  virtual bool try_start_step(TimePoint now) = 0;
+  virtual bool is_waiting_for_slice() const = 0;
   // Stops reading. The connection closes once the started requests are answered.
   virtual void start_close() = 0;
   // Replaces the connection's DiskSession, which has no open disk, by one of `pair`.

@@ -88,7 +88,8 @@ size_t Handshake::consume_input(ByteView data) {
     consumed += consume_skipped_data(data.subspan(consumed));
     consumed += consume_option(data.subspan(consumed));
   }
-  if (option_ && !is_running_option() && router_tasks_.is_empty()) {
+  if (option_ && !is_running_option() && router_tasks_.is_empty() &&
+      control_.try_start_step(loop_.get_time())) {
     start_option();
   }
   return consumed;

@@ -16,6 +16,9 @@ constexpr size_t min_deferred_query_count = 20;
 // Once the output has not drained for this long, requests pass the queries that wait for it.
 constexpr Duration output_stall_timeout = 10ms;
 
+// Reads, writes and flushes are cheap, so this many share one step of the WorkScheduler.
+constexpr uint32_t requests_per_step = 32;
+
 constexpr Duration protected_write_poll_interval = 1ms;
 
 bool has_buffer(uint16_t command) {
@@ -92,6 +95,7 @@ void Transmission::set_disk(DiskHandle* disk) {
 size_t Transmission::consume_input(ByteView data) {
   ByteView input = data;
   is_blocked_ = false;
+  step_request_count_ = requests_per_step;
   if (data.empty() && consumed_size_ < rejected_input_end_) {
     rejected_input_end_ = std::min(rejected_input_end_, find_input_end());
   }
@@ -246,13 +250,17 @@ bool Transmission::start_request(ByteView& input) {
   }
   if (requests_.size() >= max_request_count_ || !submission_waiters_.empty() ||
       (has_unfinished_query() && !may_pass_queries()) || !can_charge_request() ||
-      control_.is_token_suspended()) {
+      control_.is_token_suspended() || control_.is_waiting_for_slice()) {
     return block_input();
   }
   if (input.size() < sizeof(RequestHeader)) {
     return false;
   }
   const auto header = load_structure<RequestHeader>(input);
+  const TimePoint start_time = recorder_.get_time();
+  if (!try_schedule_request(header.command, start_time)) {
+    return block_input();
+  }
   if (applications_ && header.magic == request_magic && is_application_command(header.command)) {
     return start_application_request(header, input);
   }
@@ -273,7 +281,6 @@ bool Transmission::start_request(ByteView& input) {
     return false;
   }
 
-  const TimePoint start_time = recorder_.get_time();
   const bool is_modification = modifies_disk(header.command);
   const bool has_fua = features_.is_write_through || (header.flags & command_flag_fua) != 0;
   has_received_modification_ |= is_modification;
@@ -310,6 +317,19 @@ bool Transmission::start_request(ByteView& input) {
   } else {
     current_request_ = request;
   }
+  return true;
+}
+
+bool Transmission::try_schedule_request(uint16_t command, TimePoint now) {
+  const bool is_cheap =
+      has_buffer(command) || command == command_flush || command == command_disconnect;
+  if (!is_cheap || step_request_count_ == requests_per_step) {
+    if (!control_.try_start_step(now)) {
+      return false;
+    }
+    step_request_count_ = 0;
+  }
+  ++step_request_count_;
   return true;
 }
 

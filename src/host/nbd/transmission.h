@@ -151,6 +151,7 @@ class Transmission {
   // The connection's memory, except that of deferred queries and of held output.
   size_t get_operation_memory() const;
 
+  bool try_schedule_request(uint16_t command, TimePoint now);
   bool try_admit_request(const RequestHeader& header);
   Status check_request(const RequestHeader& header, uint64_t input_position);
   Status check_write_permission(uint64_t input_position);
@@ -202,6 +203,7 @@ class Transmission {
   // Its write operation that is not submitted yet, because only `received_length_` has arrived.
   std::optional<OperationIterator> receiving_operation_;
   uint32_t received_length_ = 0;
+  uint32_t step_request_count_ = 0;  // The requests that have started in the current step.
   // They wait for the current request. No other one starts until they have been called.
   std::vector<Callback<>> submission_waiters_;
   const std::unique_ptr<Timer> submission_timer_;

@@ -7,12 +7,13 @@
 #include <optional>
 
 #include "runtime/loop/reactor.h"
+#include "runtime/net/deliverable_stream.h"
 #include "runtime/net/tcp_connector.h"
 #include "runtime/net/tls.h"
 
 namespace fencevol {
 
-class SocketStream final : public Stream {
+class SocketStream final : public DeliverableStream {
  public:
   // Exactly one of the six functions below starts the stream. `peer_name` is for error messages.
   SocketStream(Reactor& reactor, std::string peer_name);
@@ -40,6 +41,7 @@ class SocketStream final : public Stream {
   void prioritize_traffic() override;
   void pause_input() override;
   void resume_input() override;
+  void deliver_input() override;
   bool is_peer_closed() const override;
   bool has_unread_input() const override;
   size_t count_unread_input() const override;
@@ -63,7 +65,6 @@ class SocketStream final : public Stream {
   Status decode_input(ByteView data);
   Status accept_reply(ByteView data);
   void enter_open_state();
-  void deliver_input();
   bool is_close_due() const;
   void end_input(Error error);
 

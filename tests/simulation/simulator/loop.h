@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "runtime/loop/event_loop.h"
+#include "runtime/loop/work_scheduler.h"
 #include "simulation/simulator/scheduler.h"
 
 namespace fencevol {
@@ -20,7 +20,7 @@ struct LoopEvent
   Callback<> run;
 };
 
-class SimulatedLoop final : public EventLoop {
+class SimulatedLoop final : public ScheduledLoop {
  public:
   enum class Phase : uint8_t { batch, zero_delay_timers, output };
 

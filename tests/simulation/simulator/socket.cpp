@@ -4,11 +4,12 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "runtime/net/deliverable_stream.h"
 #include "simulation/simulator/simulator.h"
 
 namespace fencevol {
 
-class Socket::Handle final : public Stream {
+class Socket::Handle final : public DeliverableStream {
  public:
   explicit Handle(Socket& socket) : socket_(socket) {}
   ~Handle() override { socket_.destroy_stream(); }
@@ -27,6 +28,8 @@ class Socket::Handle final : public Stream {
       socket_.wake_handler();
     }
   }
+
+  void deliver_input() override { socket_.present_new_input(); }
 
   bool is_peer_closed() const override {
     FENCEVOL_CHECK(socket_.is_local_);
@@ -323,9 +326,7 @@ void Socket::run_handler() {
     return;
   }
   FENCEVOL_CHECK(handler_ != nullptr, "a stream of loop {} has no handler", loop_->get_name());
-  if (!is_input_paused_ && std::exchange(has_new_input_, false) && !input_.empty()) {
-    present_input();
-  }
+  present_new_input();
   if (state_ != State::closed && std::exchange(has_drained_, false) && output_.empty()) {
     handler_->on_drain();
   }
@@ -337,7 +338,11 @@ void Socket::run_handler() {
   }
 }
 
-void Socket::present_input() {
+void Socket::present_new_input() {
+  if (state_ == State::closed || is_input_paused_ || !std::exchange(has_new_input_, false) ||
+      input_.empty()) {
+    return;
+  }
   loop_->get_process().get_traffic_counters().received_bytes += is_local_ ? 0 : unread_size_;
   peer_->window_size_ += std::exchange(unread_size_, 0);
   if (peer_->state_ == State::established && !peer_->output_.empty()) {

@@ -53,7 +53,7 @@ class Socket {
   void receive_connect();
   void accept_connection();
   void run_handler();
-  void present_input();
+  void present_new_input();
   void wake_handler();
 
   SimulatedNetwork& network_;

@@ -10,6 +10,10 @@ namespace fencevol {
 namespace {
 
 constexpr Duration closed_client_poll_interval = 100ms;
+// A scan makes a system call for each client. After a large one, the calls of this time for each
+// client share the next, so that a burst of opens or unlocks does not put one into every turn.
+constexpr size_t large_scan_client_count = 1024;
+constexpr Duration scan_pause_per_client = 3us;
 
 Task<Status> run_to_success(Task<> task) {
   co_await task;
@@ -156,7 +160,9 @@ void OpenDiskTable::commit_client_writes(OpenDisk& disk, Client& client, Callbac
 }
 
 void OpenDiskTable::Reference::start_lock_release() {
-  client_->is_releasing_locks = true;
+  if (!std::exchange(client_->is_releasing_locks, true)) {
+    disk_->releasing_clients.push_back(&*client_);
+  }
   if (!client_->probe_waiters.empty() && has_connected_client(*disk_)) {
     combine_callbacks(std::exchange(client_->probe_waiters, {}))();
   }
@@ -182,6 +188,9 @@ void OpenDiskTable::Reference::remove_client() {
       for (const uint64_t layer_id : table_.list_own_layers(*disk)) {
         table_.lock_releaser_.finish_writing(layer_id);
       }
+    }
+    if (client_->is_releasing_locks) {
+      disk->releasing_clients.remove(&*client_);
     }
     disk->clients.erase(client_);
     if (disk->clients.empty()) {
@@ -299,10 +308,10 @@ void OpenDiskTable::wait_for_lock_releases(uint64_t disk_id, const WriterState* 
     done();
     return;
   }
-  const Countdown countdown(disk->second.clients.size() + 1, std::move(done));
-  for (Client& client : disk->second.clients) {
-    if (client.is_releasing_locks && (owner == nullptr || client.owner == owner)) {
-      client.release_waiters.emplace_back(countdown);
+  const Countdown countdown(disk->second.releasing_clients.size() + 1, std::move(done));
+  for (Client* client : disk->second.releasing_clients) {
+    if (owner == nullptr || client->owner == owner) {
+      client->release_waiters.emplace_back(countdown);
     } else {
       countdown();
     }
@@ -321,6 +330,17 @@ bool OpenDiskTable::has_connected_client(OpenDisk& disk) {
 }
 
 void OpenDiskTable::scan_clients() {
+  size_t client_count = 0;
+  if (!releasing_disks_.empty() || !ending_client_waiters_.empty()) {
+    for (const auto& [disk_id, disk] : disks_) {
+      client_count += disk.clients.size();
+    }
+  } else {
+    for (const auto& [disk_id, waiters] : scan_waiters_) {
+      const auto disk = disks_.find(disk_id);
+      client_count += disk != disks_.end() ? disk->second.clients.size() : 0;
+    }
+  }
   for (auto& [disk_id, waiters] : std::exchange(scan_waiters_, {})) {
     wait_for_releases(disk_id, combine_callbacks(std::move(waiters)));
   }
@@ -331,6 +351,9 @@ void OpenDiskTable::scan_clients() {
   }
   if (!ending_client_waiters_.empty()) {
     wait_for_other_disks(nullptr, combine_callbacks(std::exchange(ending_client_waiters_, {})));
+  }
+  if (client_count >= large_scan_client_count) {
+    scan_timer_->start(static_cast<int64_t>(client_count) * scan_pause_per_client);
   }
 }
 

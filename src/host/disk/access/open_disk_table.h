@@ -29,11 +29,13 @@ class OpenDiskTable {
     DiskInfo info;  // As of the latest open.
     DiskWriteState write_state;
     std::optional<OpenChain> chain;  // Set by the first Reference.
+    TaskLimiter chain_loader{1};
     ModificationTracker modifications;
     AdvisoryLockGuard open_lock;
     bool is_locked = false;
     Condition locked;
     std::list<Client> clients;
+    std::list<Client*> releasing_clients;  // Those with `is_releasing_locks`.
     size_t writer_count = 0;
     AdvisoryLockId writable_lock{};  // Requested or held while `writer_count` is positive.
     bool is_writable = false;
@@ -57,6 +59,8 @@ class OpenDiskTable {
     // The number of shares of the disk on this host, including this one.
     size_t get_client_count() const { return disk_->clients.size(); }
     OpenChain& get_chain() const { return *disk_->chain; }
+    // Concurrent opens read the chain in turn, so that only the first one has to.
+    TaskLimiter& get_chain_loader() const { return disk_->chain_loader; }
     // Makes later opens wait for this host. The lock master has the request before any later one.
     void request_writable_lock();
     // I7: precedes the client's first modification. Fails if the client has closed its connection

@@ -5,6 +5,7 @@
 #include "base/counters.h"
 #include "host/disk/repair/lost_data.h"
 #include "runtime/loop/concurrency.h"
+#include "runtime/loop/work_scheduler.h"
 
 namespace fencevol {
 namespace {
@@ -173,6 +174,7 @@ Task<Status> ExtentMap::trim_extents(DiskWriteState& disk, uint64_t begin, uint6
 Task<Status> ExtentMap::free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end,
                                          const TrimOptions& options,
                                          const Cancellation& cancellation) {
+  co_await wait_for_step(store_.get_context().loop, {WorkFlow::Kind::disk, disk.disk_id});
   // A range of holes leaves the other hosts' shared locks in place.
   Result<BlockPin> pin = co_await store_.pin_block(
       get_map_block(disk.disk_id, begin), LockMode::shared, {.cancellation = &cancellation});

@@ -5,6 +5,7 @@
 #include "base/counters.h"
 #include "host/disk/catalog/disk_name.h"
 #include "runtime/loop/concurrency.h"
+#include "runtime/loop/work_scheduler.h"
 
 namespace fencevol {
 namespace {
@@ -212,6 +213,7 @@ Task<Status> Catalog::visit_buckets(PageVisitor& visit) {
 }
 
 Task<Status> Catalog::visit_bucket(uint32_t bucket, PageVisitor& visit) {
+  co_await wait_for_step(store_.get_context().loop, {WorkFlow::Kind::scan});
   for (BlockIndex block = get_first_catalog_block(bucket);; block += catalog_bucket_count) {
     const auto page = co_await store_.pin_value<CatalogPage>(block, LockMode::shared);
     if (!page) {

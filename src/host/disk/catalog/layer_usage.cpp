@@ -9,6 +9,7 @@
 #include "runtime/loop/cancellable.h"
 #include "runtime/loop/concurrency.h"
 #include "runtime/loop/task_limiter.h"
+#include "runtime/loop/work_scheduler.h"
 
 namespace fencevol {
 namespace {
@@ -21,6 +22,7 @@ constexpr size_t layer_concurrency = 4;  // Of the requests for one layer of eac
 constexpr size_t count_concurrency = 4;
 
 Task<Result<MapEntries>> read_map_entries(MetadataStore& store, BlockIndex block) {
+  co_await wait_for_step(store.get_context().loop, {WorkFlow::Kind::scan});
   const Result<BlockPin> pin = co_await store.pin_block(block, LockMode::shared);
   co_return pin.map([](const BlockPin& pinned) {
     MapEntries entries{};

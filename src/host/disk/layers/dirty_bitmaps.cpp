@@ -2,6 +2,7 @@
 
 #include "host/disk/catalog/disk_name.h"
 #include "runtime/loop/concurrency.h"
+#include "runtime/loop/work_scheduler.h"
 
 namespace fencevol {
 namespace {
@@ -127,6 +128,7 @@ Task<Result<std::vector<AllocationRun>>> DirtyBitmaps::get_changed_ranges(std::s
   const uint64_t end = offset + std::min(length, max_query_size);
   std::vector<AllocationRun> runs;
   while (offset < end && runs.size() < max_run_count) {
+    co_await wait_for_step(store_.get_context().loop, {WorkFlow::Kind::disk, info_.id});
     const uint64_t first_extent = offset / extent_size;
     std::vector<BlockMask> masks(
         std::min(batch_extent_count, divide_round_up(end, extent_size) - first_extent));

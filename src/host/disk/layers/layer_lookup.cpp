@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "host/disk/allocation/extent_map.h"
 #include "host/disk/repair/lost_data.h"
+#include "runtime/loop/work_scheduler.h"
 
 namespace fencevol {
 
@@ -98,6 +99,18 @@ Task<Status> ChainEntries::pin_blocks(MetadataStore& store, LayerIds layer_ids,
     pins_.push_back(pin ? std::move(*pin) : BlockPin{});
   }
   co_return {};
+}
+
+// One grant can resume thousands of tasks, so the step is requested after the pins.
+Task<Status> ChainEntries::pin_blocks_for_scan(MetadataStore& store, LayerIds layer_ids,
+                                               uint64_t disk_extent) {
+  const Status status = co_await pin_blocks(store, layer_ids, disk_extent);
+  if (!status || get_work_scheduler(store.get_context().loop).try_start_step()) {
+    co_return status;
+  }
+  pins_.clear();
+  co_await wait_for_step(store.get_context().loop, {WorkFlow::Kind::disk, layer_ids.front()});
+  co_return co_await pin_blocks(store, layer_ids, disk_extent);
 }
 
 std::optional<size_t> ChainEntries::find_occupied_layer(size_t layer_index,

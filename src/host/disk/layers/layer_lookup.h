@@ -78,6 +78,9 @@ class ChainEntries {
   // `disk_extent` is any extent of the map block.
   Task<Status> pin_blocks(MetadataStore& store, LayerIds layer_ids, uint64_t disk_extent);
 
+  // The same, for a caller that visits all entries, which is a step of the WorkScheduler.
+  Task<Status> pin_blocks_for_scan(MetadataStore& store, LayerIds layer_ids, uint64_t disk_extent);
+
   // An entry of an unavailable block counts as a lost hole.
   MapEntry get_entry(size_t layer_index, uint64_t disk_extent) const {
     const BlockPin& pin = pins_[layer_index];

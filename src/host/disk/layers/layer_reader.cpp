@@ -113,7 +113,8 @@ Task<Result<std::vector<AllocationRun>>> LayerReader::get_allocation(uint64_t of
   std::vector<AllocationRun> runs;
   while (offset < end) {
     ChainEntries entries;
-    if (const Status status = co_await entries.pin_blocks(store_, layer_ids_, offset / extent_size);
+    if (const Status status =
+            co_await entries.pin_blocks_for_scan(store_, layer_ids_, offset / extent_size);
         !status) {
       co_return forward_error(status);
     }

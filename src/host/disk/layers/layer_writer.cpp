@@ -299,7 +299,7 @@ Task<Result<std::vector<uint64_t>>> LayerWriter::list_inheriting_extents(uint64_
                                                                          uint64_t end,
                                                                          ZeroMode mode) {
   ChainEntries entries;
-  const Status status = co_await entries.pin_blocks(store_, layer_ids_, begin);
+  const Status status = co_await entries.pin_blocks_for_scan(store_, layer_ids_, begin);
   std::vector<uint64_t> extents;
   for (uint64_t extent = begin; status && extent < end; ++extent) {
     // The head's map block may be readable again by the time that its extents are freed.

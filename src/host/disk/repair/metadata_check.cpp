@@ -14,6 +14,7 @@
 #include "host/disk/catalog/layer_graph.h"
 #include "host/disk/repair/lost_data.h"
 #include "runtime/loop/concurrency.h"
+#include "runtime/loop/work_scheduler.h"
 
 namespace fencevol {
 namespace {
@@ -111,11 +112,12 @@ class MetadataScan {
   }
 
   // A name has the lost ranges of all its layers, also those that a higher layer hides.
-  MetadataFindings take_findings() {
+  Task<MetadataFindings> take_findings() {
     MetadataFindings findings{.inconsistencies = list_inconsistencies(),
                               .slot_sizes = std::move(slot_sizes_),
                               .damaged_blocks = std::move(damaged_blocks_)};
     for (const auto& [slot, entry] : entries_) {
+      co_await wait_for_step(store_.get_context().loop, {WorkFlow::Kind::scan});
       if (entry.get_parent_id() != 0) {
         findings.child_slots.insert(slot);
       }
@@ -133,7 +135,7 @@ class MetadataScan {
       }
     }
     findings.report = std::move(report_);
-    return findings;
+    co_return findings;
   }
 
  private:
@@ -162,6 +164,7 @@ class MetadataScan {
   }
 
   Task<Status> read_bitmap(GroupIndex index, GroupBitmap GroupState::*member) {
+    co_await wait_for_step(store_.get_context().loop, {WorkFlow::Kind::scan});
     const auto bitmap = co_await store_.pin_bitmap(index, LockMode::shared);
     co_return bitmap.map([&](const Pinned<GroupBitmap>& pinned) {
       if (get_block_version(pinned.pin.get_bytes()) == 0 &&
@@ -204,6 +207,7 @@ class MetadataScan {
   }
 
   Task<Status> read_header(uint64_t disk_id) {
+    co_await wait_for_step(store_.get_context().loop, {WorkFlow::Kind::scan});
     Result<DiskHeader> header = co_await store_.scan_value<DiskHeader>(get_header_block(disk_id));
     headers_.emplace(disk_id, std::move(header));
     co_return {};
@@ -231,10 +235,12 @@ class MetadataScan {
       co_return forward_error(pages);
     }
     for (const auto& [bucket, page] : *pages) {
+      co_await wait_for_step(store_.get_context().loop, {WorkFlow::Kind::scan});
       check_page(bucket, page);
     }
     for (const auto& [id, entry] : graph_.get_entries()) {
       if (entry.layer) {
+        co_await wait_for_step(store_.get_context().loop, {WorkFlow::Kind::scan});
         co_await check_references(entry);
       }
     }
@@ -298,6 +304,7 @@ class MetadataScan {
   }
 
   Task<Status> read_map(BlockIndex block) {
+    co_await wait_for_step(store_.get_context().loop, {WorkFlow::Kind::scan});
     if (Status status = cancellation_.check_caller(); !status) {
       co_return status;
     }
@@ -385,8 +392,10 @@ Task<Result<MetadataFindings>> scan_disk_metadata(MetadataStore& store, Catalog&
                                                   Reservations& reservations,
                                                   Cancellation cancellation) {
   MetadataScan scan(store, catalog, reservations, std::move(cancellation));
-  const Status status = co_await scan.read_metadata();
-  co_return status.map([&scan] { return scan.take_findings(); });
+  if (const Status status = co_await scan.read_metadata(); !status) {
+    co_return forward_error(status);
+  }
+  co_return co_await scan.take_findings();
 }
 
 Task<Result<std::vector<LostData>>> find_block_ranges(MetadataStore& store, Catalog& catalog,
@@ -395,8 +404,11 @@ Task<Result<std::vector<LostData>>> find_block_ranges(MetadataStore& store, Cata
                                                       Cancellation cancellation) {
   MetadataScan scan(store, catalog, reservations, std::move(cancellation));
   scan.select_blocks(blocks);
-  const Status status = co_await scan.read_metadata();
-  co_return status.map([&scan] { return scan.take_findings().report.lost_data; });
+  if (const Status status = co_await scan.read_metadata(); !status) {
+    co_return forward_error(status);
+  }
+  MetadataFindings findings = co_await scan.take_findings();
+  co_return std::move(findings.report.lost_data);
 }
 
 Task<Result<DiskCheckReport>> check_disk_metadata(MetadataStore& store, Catalog& catalog,
