@@ -544,10 +544,10 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1451](K1451-interrupted-detach.md): Some interrupted detaches cannot be repeated (open)
 - [K1452](K1452-former-runtime-directory.md): A former runtime directory counts as current (open)
 - [K1460](K1460-steady-load-hides-a-slow-link.md): A steady load hides a slow link
-- [K1461](K1461-starved-target-is-never-excluded.md): A permanently starved target is never excluded (open)
+- [K1461](K1461-starved-target-is-never-excluded.md): A permanently starved target is never excluded
 - [K1462](K1462-drain-ends-before-a-late-failover.md): The crash drain gave up before the failover of an overloaded target
 - [K1343](K1343-seed-fills-its-store.md): A seed of the simulator filled its store (open)
-- [K1470](K1470-longer-backlog-on-a-throttled-drive.md): A throttled drive has a longer backlog than in release 0.3.0 (open)
+- [K1470](K1470-longer-backlog-on-a-throttled-drive.md): A throttled drive has a longer backlog than in release 0.3.0
 - [K982](K982-zeroing-read-the-old-blocks.md): Zeroing with `NO_HOLE` read the old blocks
 - [K1530](K1530-direct-writes-had-no-budget.md): Direct writes copied their data without a budget
 - [K983](K983-successor-flushes-leaked-memory.md): A successor's flushes leaked memory on both hosts
@@ -559,3 +559,9 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1259](K1259-zeroings-outlived-their-client.md): The zeroings of an exited client delayed its disk's deletion
 - [K971](K971-deadlock-behind-a-blocking-proxy.md): A connection deadlocked behind `socat -b 262144`
 - [K1532](K1532-malformed-query-replies-aborted-a-host.md): Two more malformed replies aborted a host
+- [K972](K972-monitor-changes-cannot-finish.md): A change of monitors could not finish, or a host could not follow it
+- [K1011](K1011-wait-misses-a-pair.md): `wait` and the alerts missed a host that cannot reach one pair
+- [K1500](K1500-finalize-beside-old-nodes.md): `upgrade finalize` succeeded beside nodes of the old release
+- [K1501](K1501-backup-recipes.md): Two recipes of the backup guide went wrong
+- [K1480](K1480-steady-load-delays-failover.md): A steady load tripled the time to a failover
+- [K970](K970-bad-sector-in-a-torn-batch.md): After a power cut, a bad sector in a torn batch stops a redundant pair (open)

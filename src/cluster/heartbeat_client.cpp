@@ -28,7 +28,7 @@ HeartbeatClient::HeartbeatClient(const NodeContext& context, Content content,
       multiplexers_(options.multiplexers),
       content_(std::move(content)),
       locator_(std::make_unique<MonitorLocator>(context_, options.known_monitors)),
-      links_(context.cluster.monitors.size()) {
+      links_(locator_->count_listed_monitors()) {
   context_.loop.post([this] {
     // The node's other listeners have the same address, and end the process if it is in use.
     if (const Status status = locator_->listen(); !status) {
@@ -176,18 +176,23 @@ bool HeartbeatClient::probe_served_loops(Duration tick_delay) {
          count_ticks(extend_timeout(settings.lease_timeout, thread_delay, settings.stall_timeout));
 }
 
-// A burst can fill a queue before any late answer shows it. A cut would leave the link idle.
+// A burst can fill a queue before any late answer shows it. A load that the link has carried with
+// prompt answers explains no silence. Socket buffers take a burst at once, so an earlier rate
+// counts.
 void HeartbeatClient::update_overload(Duration thread_delay, TimePoint now) {
   saturation_.record_sample(context_.runtime.get_network_traffic(), now);
   is_saturated_ = saturation_.is_saturated();
-  Duration queue_delay{};
-  if (is_saturated_) {
-    std::vector<uint32_t> tick_counts(links_.size());
-    std::ranges::transform(links_, tick_counts.begin(), &MonitorLink::silent_tick_count);
-    std::ranges::sort(tick_counts);
-    queue_delay = tick_counts[get_majority(links_.size()) - 1] * get_tick_interval();
+  std::vector<uint32_t> tick_counts(links_.size());
+  std::ranges::transform(links_, tick_counts.begin(), &MonitorLink::silent_tick_count);
+  std::ranges::sort(tick_counts);
+  const Duration silence = tick_counts[get_majority(links_.size()) - 1] * get_tick_interval();
+  const Duration timeout = context_.node.settings.target_timeout;
+  if (silence == Duration{} &&
+      compute_majority_round_trip(now) < timeout / fast_round_trip_divisor) {
+    saturation_.record_unqueued_rates(timeout);
   }
-  overload_delay_ = std::max(thread_delay, queue_delay);
+  const bool is_queued = is_saturated_ && saturation_.exceeds_unqueued_rates();
+  overload_delay_ = std::max(thread_delay, is_queued ? silence : Duration{});
 }
 
 // A new connection would wait in the same queues, several times.

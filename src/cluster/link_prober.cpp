@@ -15,8 +15,6 @@ constexpr size_t max_echo_connection_count = 4;
 // Probe::overload has the delay in its other bits.
 constexpr uint8_t saturation_bit = 0x80;
 constexpr Duration delay_unit = 8ms;
-// Of target_timeout: 25 ms by default, which is half of the round trip of a slow link.
-constexpr int fast_round_trip_divisor = 28;
 // Probes that are all fast for this long show that the link carries its traffic without a queue.
 constexpr int unqueued_timeout_count = 2;
 // In bytes per second. A lossy link carries less.

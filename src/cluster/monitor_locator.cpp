@@ -14,8 +14,14 @@ MonitorLocator::MonitorLocator(const NodeContext& context,
       server_([this](AddressAnnouncement announcement) {
         return record_announcement(std::move(announcement));
       }) {
+  for (const NodeConfig& monitor : context.cluster.monitors) {
+    listed_addresses_.push_back(monitor.address);
+  }
   for (size_t index = 0; index < known_entries.size(); ++index) {
     announcements_.at(index).address = known_entries[index].address;
+    if (index == listed_addresses_.size()) {
+      listed_addresses_.push_back(known_entries[index].address);
+    }
   }
 }
 
@@ -40,9 +46,8 @@ Task<Result<std::monostate>> MonitorLocator::record_announcement(AddressAnnounce
 std::vector<std::string> MonitorLocator::list_addresses(const View* view, MonitorId monitor,
                                                         bool includes_file) const {
   const size_t index = to_integer(monitor);
-  const std::vector<NodeConfig>& listed = context_.cluster.monitors;
   const bool has_entry = view != nullptr && index < view->monitors.size();
-  std::vector addresses{has_entry ? view->monitors[index].address : listed.at(index).address};
+  std::vector addresses{has_entry ? view->monitors[index].address : listed_addresses_.at(index)};
   const auto add_address = [&addresses](const std::string& address) {
     if (!address.empty() && std::ranges::count(addresses, address) == 0) {
       addresses.push_back(address);
@@ -51,8 +56,8 @@ std::vector<std::string> MonitorLocator::list_addresses(const View* view, Monito
   if (view != nullptr || !announcements_[index].requires_view) {
     add_address(announcements_[index].address);
   }
-  if (includes_file && index < listed.size()) {
-    add_address(listed[index].address);
+  if (includes_file && index < listed_addresses_.size()) {
+    add_address(listed_addresses_[index]);
   }
   return addresses;
 }

@@ -22,11 +22,12 @@ struct AddressAnnouncement {
 
 class MonitorLocator {
  public:
-  // `known_entries` count as announcements.
+  // `known_entries` count as announcements, and as configured if the file lists fewer monitors.
   explicit MonitorLocator(const NodeContext& context,
                           const std::vector<MonitorEntry>& known_entries = {});
 
   Status listen();
+  size_t count_listed_monitors() const { return listed_addresses_.size(); }
   // The first address is the one in `view`, or the configured one if `view` is null or empty.
   // Requires that one of the two has `monitor`.
   // The announced address follows, and then the configured one if `includes_file`. All differ.
@@ -40,6 +41,7 @@ class MonitorLocator {
   Task<Result<std::monostate>> record_announcement(AddressAnnouncement announcement);
 
   const NodeContext context_;
+  std::vector<std::string> listed_addresses_;       // Indexed by MonitorId.
   std::vector<AddressAnnouncement> announcements_;  // Indexed by MonitorId.
   RpcServer<AddressAnnouncement, std::monostate> server_;
 };

@@ -32,9 +32,9 @@ void SaturationDetector::record_sample(NetworkTraffic totals, TimePoint now) {
       update_direction(&NetworkTraffic::sent_bytes, peak_send_rate_) || is_input_saturated;
 }
 
-void SaturationDetector::record_unqueued_rates() {
-  unqueued_receive_rate_ = compute_rate(&NetworkTraffic::received_bytes, window_);
-  unqueued_send_rate_ = compute_rate(&NetworkTraffic::sent_bytes, window_);
+void SaturationDetector::record_unqueued_rates(Duration age) {
+  unqueued_receive_rate_ = compute_rate(&NetworkTraffic::received_bytes, window_, age);
+  unqueued_send_rate_ = compute_rate(&NetworkTraffic::sent_bytes, window_, age);
 }
 
 bool SaturationDetector::exceeds_unqueued_rates() const {
@@ -50,15 +50,20 @@ bool SaturationDetector::update_direction(uint64_t NetworkTraffic::*direction,
   return compute_rate(direction, window_) >= std::max(saturated_fraction * peak_rate, min_rate_);
 }
 
-double SaturationDetector::compute_rate(uint64_t NetworkTraffic::*direction,
-                                        Duration duration) const {
-  const Sample& last = samples_.back();
-  auto first = samples_.end() - 1;
-  while (first != samples_.begin() && last.time - first->time < duration) {
-    --first;
+double SaturationDetector::compute_rate(uint64_t NetworkTraffic::*direction, Duration duration,
+                                        Duration age) const {
+  const Sample& last = find_sample(age);
+  const Sample& first = find_sample(age + duration);
+  return static_cast<double>(last.totals.*direction - first.totals.*direction) /
+         std::chrono::duration<double>(std::max(last.time - first.time, duration)).count();
+}
+
+const SaturationDetector::Sample& SaturationDetector::find_sample(Duration age) const {
+  auto sample = samples_.end() - 1;
+  while (sample != samples_.begin() && samples_.back().time - sample->time < age) {
+    --sample;
   }
-  return static_cast<double>(last.totals.*direction - first->totals.*direction) /
-         std::chrono::duration<double>(std::max(last.time - first->time, duration)).count();
+  return *sample;
 }
 
 }  // namespace fencevol

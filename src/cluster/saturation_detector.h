@@ -8,6 +8,9 @@
 
 namespace fencevol {
 
+// Of target_timeout: 25 ms by default, which is half of the round trip of a slow link.
+constexpr int fast_round_trip_divisor = 28;
+
 class SaturationDetector {
  public:
   // A link that delays less than `min_rate` bytes per second is faulty, whatever its peak. The peak
@@ -20,8 +23,9 @@ class SaturationDetector {
   void record_sample(NetworkTraffic totals, TimePoint now);
   // Whether, in the last `window`, a direction has carried nearly its peak rate.
   bool is_saturated() const { return is_saturated_; }
-  // Notes that the link carries the rates of the last `window` without a queue. Requires a sample.
-  void record_unqueued_rates();
+  // Notes that the link carries, without a queue, the rates of the `window` that ended `age` ago.
+  // Requires a sample.
+  void record_unqueued_rates(Duration age = {});
   // Whether a direction has since become faster, so that the traffic can be the cause of a queue.
   bool exceeds_unqueued_rates() const;
 
@@ -31,9 +35,11 @@ class SaturationDetector {
     TimePoint time;
   };
 
-  // In bytes per second, from the newest sample that is at least `duration` old, or else the
-  // oldest.
-  double compute_rate(uint64_t NetworkTraffic::*direction, Duration duration) const;
+  // In bytes per second, over at least the `duration` that ended `age` before the last sample.
+  double compute_rate(uint64_t NetworkTraffic::*direction, Duration duration,
+                      Duration age = {}) const;
+  // Returns the newest sample that is at least `age` older than the last one, or else the oldest.
+  const Sample& find_sample(Duration age) const;
   bool update_direction(uint64_t NetworkTraffic::*direction, double& peak_rate) const;
 
   const Duration window_;

@@ -116,6 +116,12 @@ struct HostStatistics {
   std::vector<std::pair<ClientToken, AttachmentStatus>> attachments;
 };
 
+// The content of NodeStatistics. It is never sent.
+struct HostMetrics {
+  HostStatistics total;
+  std::vector<HostReport> pair_reports;  // Indexed by PairIndex; empty for a pair without an epoch.
+};
+
 // Answered at once, in every state.
 struct HostStatisticsRequest {
   using Response = HostStatistics;

@@ -50,7 +50,12 @@ class HostNode final : public Node {
   void abandon_shutdown() override { pairs_.get_server().abandon_shutdown(); }
 
   Task<Result<NodeStatistics>> collect_statistics() override {
-    co_return NodeStatistics{pairs_.get_statistics()};
+    HostMetrics metrics{pairs_.get_statistics()};
+    for (const auto& pair : pairs_.list_pairs()) {
+      const Volume* volume = pair->get_volume();
+      metrics.pair_reports.push_back(volume != nullptr ? volume->get_report() : HostReport{});
+    }
+    co_return NodeStatistics{std::move(metrics)};
   }
 
  private:

@@ -66,18 +66,12 @@ void add_target_details(const ClusterStatus& status, const TargetStatus& target,
   add_shard_details(reasons, target.name + ", ", details);
 }
 
-// A report about an earlier primary, or about a shard that does not serve, adds nothing.
 void add_unreachable_shards(const ClusterStatus& status, const HostStatus& host,
                             std::vector<std::string>& details) {
   ShardsByReason reasons;
-  for (size_t shard = 0; shard < std::min(host.report.shards.size(), status.shards.size());
-       ++shard) {
-    const HostShardReport& report = host.report.shards[shard];
-    const ShardEntry& entry = status.view.shards[shard];
-    if (!report.is_reachable && report.adopted_epoch == entry.epoch &&
-        status.shards[shard].is_serving) {
-      reasons["it cannot reach " + status.view.get_target(entry.primary).name].push_back(shard);
-    }
+  for (const size_t shard : list_unreachable_shards(status, host)) {
+    const TargetId primary = status.view.shards[shard].primary;
+    reasons["it cannot reach " + status.view.get_target(primary).name].push_back(shard);
   }
   add_shard_details(reasons, host.name + " waits for ", details);
 }
@@ -103,7 +97,7 @@ void add_host_details(const ClusterStatus& status, std::vector<std::string>& det
       details.push_back(fmt::format(
           "{} has no lease{}", host.name,
           awaited.contains(HostId{index}) ? ", and other hosts wait for its locks" : ""));
-    } else if (host.has_lease) {
+    } else {
       add_unreachable_shards(status, host, details);
     }
   }
@@ -128,6 +122,20 @@ HealthState find_health_state(const ClusterStatus& status) {
 
 std::string_view get_state_name(HealthState state) {
   return std::array{"redundant", "degraded", "writes_wait", "unavailable"}.at(to_integer(state));
+}
+
+// A report about an earlier primary, or about a shard that does not serve, adds nothing.
+std::vector<size_t> list_unreachable_shards(const ClusterStatus& status, const HostStatus& host) {
+  std::vector<size_t> shards;
+  for (size_t shard = 0; shard < std::min(host.report.shards.size(), status.shards.size());
+       ++shard) {
+    const HostShardReport& report = host.report.shards[shard];
+    if (host.has_lease && !report.is_reachable && status.shards[shard].is_serving &&
+        report.adopted_epoch == status.view.shards[shard].epoch) {
+      shards.push_back(shard);
+    }
+  }
+  return shards;
 }
 
 ClusterHealth assess_health(const ClusterStatus& status) {

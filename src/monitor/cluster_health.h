@@ -26,6 +26,8 @@ struct ResyncProgress {
 };
 
 ClusterHealth assess_health(const ClusterStatus& status);
+// Returns the indexes of the serving shards whose primaries do not answer the running `host`.
+std::vector<size_t> list_unreachable_shards(const ClusterStatus& status, const HostStatus& host);
 // Returns an empty string unless the whole disk of the running `target` is unreadable or stalled.
 std::string describe_disk_failure(const TargetStatus& target);
 // Returns nothing unless a shard of `target` is being copied.

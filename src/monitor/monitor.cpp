@@ -213,6 +213,10 @@ void Monitor::accept_target_addresses(std::vector<TargetEntry> targets) {
   requested_targets_ = {consensus_.get_generations().cold_start, std::move(targets)};
 }
 
+void Monitor::accept_monitor_addresses(std::vector<MonitorEntry> monitors) {
+  requested_monitors_ = std::move(monitors);
+}
+
 void Monitor::record_spare_offer(SpareOffer offer) {
   const TimePoint now = context_.loop.get_time();
   std::erase_if(spare_offers_, [now](const auto& entry) {
@@ -393,9 +397,11 @@ bool Monitor::is_peer_admitted(MonitorId peer, const std::string& address,
   }
   // This monitor's disk may be older than its file, and both may be older than the sender's view.
   const View& view = get_accepted_view();
-  const std::vector<NodeConfig>& listed = context_.cluster.monitors;
+  const auto has_address = [&](const auto& entries) {
+    return to_integer(peer) < entries.size() && address == entries[to_integer(peer)].address;
+  };
   return consensus_.is_collecting_reports() &&
-         ((to_integer(peer) < listed.size() && address == listed[to_integer(peer)].address) ||
+         (has_address(context_.cluster.monitors) || has_address(requested_monitors_) ||
           (view.version != 0 && status.get_rank().view > view.get_id()));
 }
 
@@ -417,6 +423,9 @@ void Monitor::run_tick() {
   consensus_.record_write_progress(file_->get_first_write_time());
   consensus_.set_floor_stall(floors_.get_save_stall(now));
   consensus_.run_tick(now);
+  if (!consensus_.is_collecting_reports()) {
+    requested_monitors_.clear();
+  }
   if (tick_count_ % file_check_tick_count == 0) {
     if (const Status status = file_->check_identity(); !status) {
       conflicts_.record_conflict(

@@ -83,6 +83,8 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   void request_fence(HostIdentity host);
   // Lets the targets at these addresses end the current cold start, which `config apply` awaits.
   void accept_target_addresses(std::vector<TargetEntry> targets);
+  // They count like the addresses in this monitor's file, until its recovery has ended.
+  void accept_monitor_addresses(std::vector<MonitorEntry> monitors);
   void record_spare_offer(SpareOffer offer);
   // See HeartbeatServer::readmit_target().
   void readmit_target(std::string name) { server_.readmit_target(std::move(name)); }
@@ -156,6 +158,7 @@ class Monitor final : private HeartbeatServer::Observer, private PeerLinks::Obse
   std::optional<Leadership> leadership_;
   MemberViews member_views_;
   RequestedTargets requested_targets_;
+  std::vector<MonitorEntry> requested_monitors_;
   std::map<std::string, std::pair<SpareOffer, TimePoint>> spare_offers_;  // By name.
   // The targets whose address in the file a view has had. Any other address in the view is newer.
   std::set<size_t> applied_file_addresses_;

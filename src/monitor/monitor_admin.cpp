@@ -210,6 +210,15 @@ std::vector<std::string> list_config_changes(const View& earlier, const View& la
   return changes;
 }
 
+// Monitors without a quorum may be waiting for one whose new address only `change` has. No view has
+// this operator_revision, so the request commits nothing.
+Task<> offer_monitor_addresses(EventLoop& loop, const ClusterConfig& cluster,
+                               const ConfigChange& change) {
+  const ReconfigureRequest request{std::numeric_limits<uint64_t>::max(), change};
+  std::ignore = co_await call_all_monitors<std::vector<std::string>>(
+      loop, cluster, request, 1s, [](const std::vector<std::string>&) { return true; });
+}
+
 // A change is idempotent, so it is repeated if its answer is lost.
 Task<Result<std::vector<std::string>>> request_change(
     EventLoop& loop, const ClusterConfig& cluster, OperatorChange change, Duration timeout,
@@ -219,6 +228,9 @@ Task<Result<std::vector<std::string>>> request_change(
   while (true) {
     const Result<LeaderStatus> leader = co_await fetch_leader_status(loop, cluster);
     Status status = leader.map([](const LeaderStatus&) {});
+    if (const auto* config = std::get_if<ConfigChange>(&change); config != nullptr && !leader) {
+      co_await offer_monitor_addresses(loop, cluster, *config);
+    }
     uint64_t revision = 0;
     if (status) {
       if (!first_view) {
@@ -240,7 +252,7 @@ Task<Result<std::vector<std::string>>> request_change(
       changes = forward_error(status);
     }
     if (changes && changes_monitor_count(leader->status.view, change)) {
-      continue;  // Each request adds or removes one monitor, and changes nothing else.
+      continue;  // Such a request adds or removes one monitor, or only moves some.
     }
     if (changes && first_view &&
         first_view->monitors.size() != leader->status.view.monitors.size() &&

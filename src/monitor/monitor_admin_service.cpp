@@ -352,6 +352,10 @@ class RequestHandler {
   }
 
   Response handle_request(ReconfigureRequest request) {
+    if (const auto* change = std::get_if<ConfigChange>(&request.change);
+        change != nullptr && change->desired.cluster_id == context_.cluster.cluster_id) {
+      monitor_->accept_monitor_addresses(change->desired.monitors);
+    }
     Status status = co_await wait_as_leader([this] { return can_propose(); });
     // The addresses of a valid file can end the cold start.
     if (status && monitor_->get_consensus().is_view_unconfirmed() &&
@@ -412,10 +416,15 @@ class RequestHandler {
                           monitor_->get_observed_address(added) ==
                               change.desired.monitors[index].address);
     }
-    // The other changes are valid, and follow the last addition or removal.
+    // The other changes are valid, and follow the last addition or removal. Only a move precedes
+    // it, because the change of the number needs the vote of the monitor that has moved.
     if (const Status status = check_monitor_count_change(view, change.desired, is_voting);
         !status) {
-      return forward_error(status);
+      const bool has_move = !std::ranges::equal(view.monitors, desired.monitors, {},
+                                                &MonitorEntry::address, &MonitorEntry::address);
+      return has_move && status.error().code == ErrorCode::unavailable
+                 ? decide_monitor_moves(view, is_running, desired)
+                 : forward_error(status);
     }
     if (to_integer(monitor_->get_id()) >= change.desired.monitors.size()) {
       monitor_->resign_leadership();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 namespace fencevol {
 namespace {
@@ -29,20 +30,11 @@ std::vector<NodeRelease> list_node_releases(const ClusterStatus& status) {
   return nodes;
 }
 
-}  // namespace
-
-WireVersion find_newest_wire_version(const ClusterStatus& status) {
-  WireVersion version = status.view.wire_level;
-  for (const NodeRelease& node : list_node_releases(status)) {
-    version = std::max(version, node.release->newest_wire_version);
-  }
-  return version;
-}
-
-Status check_wire_level_support(const ClusterStatus& status, WireVersion level) {
+Status check_node_releases(const ClusterStatus& status, std::string_view requirement,
+                           const std::function<bool(const Release&)>& is_accepted) {
   std::vector<std::string> reasons;
   for (const auto& [node_name, release] : list_node_releases(status)) {
-    if (release->newest_wire_version < level) {
+    if (!is_accepted(*release)) {
       reasons.push_back(release->name.empty()
                             ? fmt::format("{} is not running", node_name)
                             : fmt::format("{} runs release {}", node_name, release->name));
@@ -55,8 +47,29 @@ Status check_wire_level_support(const ClusterStatus& status, WireVersion level) 
     reasons.resize(max_listed_node_count);
     reasons.push_back(fmt::format("{} more", count - max_listed_node_count));
   }
-  return make_error(ErrorCode::busy, "not every node supports wire version {}: {}", level,
+  return make_error(ErrorCode::busy, "not every node {}: {}", requirement,
                     fmt::join(reasons, ", "));
+}
+
+}  // namespace
+
+WireVersion find_newest_wire_version(const ClusterStatus& status) {
+  WireVersion version = status.view.wire_level;
+  for (const NodeRelease& node : list_node_releases(status)) {
+    version = std::max(version, node.release->newest_wire_version);
+  }
+  return version;
+}
+
+Status check_wire_level_support(const ClusterStatus& status, WireVersion level) {
+  return check_node_releases(
+      status, fmt::format("supports wire version {}", level),
+      [level](const Release& release) { return release.newest_wire_version >= level; });
+}
+
+Status check_release_name(const ClusterStatus& status, std::string_view name) {
+  return check_node_releases(status, fmt::format("runs release {}", name),
+                             [name](const Release& release) { return release.name == name; });
 }
 
 Result<Decision> decide_finalization(const View& view, const ClusterStatus& status,

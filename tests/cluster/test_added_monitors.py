@@ -1,5 +1,6 @@
 """A running cluster grows from three monitors to five, and shrinks again."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -228,3 +229,51 @@ def test_removal_is_refused_if_it_would_weaken_the_quorum(cluster):
     error = cluster.run_failing_cli("config", "apply", "--remove-monitors")
     assert "entries can be added and removed at the end" in error
     assert count_monitors(cluster) == [5]
+
+
+def move_dead_monitor(cluster, monitor):
+    """Erases its data directory, and changes its address in the file."""
+    shutil.rmtree(monitor.directory / "data")
+    address = cluster.read_node_config(monitor)["address"]
+    cluster.replace_config_text(address, cluster.make_unused_address(cluster.monitors[2]))
+
+
+def test_dead_monitor_moves_before_an_addition(cluster):
+    """K972: the addition needs its vote."""
+    monitor = cluster.monitors[0]
+    cluster.cut_power([monitor])
+    append_monitors(cluster)
+    start_nodes(cluster.monitors[3:])
+    move_dead_monitor(cluster, monitor)
+    monitor.start_process()
+    assert "monitor-4: added at" in cluster.run_cli("config", "apply")
+    wait_until(lambda: len(list_voters(cluster)) == 5, "five monitors vote")
+
+
+def test_dead_monitor_moves_after_a_power_cut(cluster):
+    """K972: the others have no quorum without it, and their files have its former address."""
+    disk = cluster.create_disk()
+    run_qemu_io(cluster.hosts[0], disk, "write -P 1 0 4k")
+    monitor = cluster.monitors[1]
+    cluster.cut_power(cluster.nodes)
+    start_nodes([*cluster.monitors[::2], *cluster.targets])
+    move_dead_monitor(cluster, monitor)
+    monitor.start_process()
+    cluster.run_cli("config", "apply")
+    start_nodes(cluster.hosts)
+    cluster.run_cli("wait")
+    run_qemu_io(cluster.hosts[0], disk, "read -P 1 0 4k")
+
+
+def test_running_host_joins_a_pair_without_the_monitors_of_its_file(unstarted_cluster):
+    """K972: they are a minority, and the host knows the others from its view of pair 0."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=6)
+    cluster.reopen_cluster("--monitors", 7)
+    cluster.reopen_cluster("--pairs", 2)
+    cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 1)
+    members = {entry["name"] for entry in cluster.get_status()["pairs"][1]["hosts"]}
+    host = next(host for host in cluster.hosts if host.name not in members)
+    for monitor in cluster.monitors[:3]:
+        monitor.kill_process()
+    run_qemu_io(host, "vm", "write -P 1 0 4k")

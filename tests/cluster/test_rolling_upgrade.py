@@ -162,3 +162,10 @@ def test_old_nodes_are_refused_after_finalization(unstarted_cluster):
     wait_for_spare_problem(cluster, "lacks wire version")
     cluster.targets[0].kill_process()
     wait_for_warning(cluster, "spare-0 cannot replace target-0: its release")
+
+
+def test_finalize_fails_if_no_node_has_the_new_release(cluster):
+    arguments = ["--config", cluster.config_path, "upgrade", "finalize", "--timeout", "1s"]
+    result = run_command(NEXT_FENCEVOL, *arguments, check=False)
+    assert result.returncode == 1
+    assert "not every node supports wire version 7" in result.stderr

@@ -1,7 +1,6 @@
 """After a reboot, the cluster waits for the operator although enough nodes are intact."""
 
 import os
-import shutil
 
 import nbd
 
@@ -9,9 +8,7 @@ from clients import connect_handle, run_qemu_io
 from harness import wait_until
 from known_bug import BLOCK_SIZE, expect_bug, is_start_blocked, is_true_within, report_bug_if
 from last_batch import advance_into_segments
-from slow_clusters import is_timed_out
 from store_files import SEGMENT_SIZE, get_store_path, write_bytes_at
-from test_old_disks import start_nodes
 from test_rolling_upgrade import start_refused_node
 
 
@@ -39,22 +36,6 @@ def test_bad_sector_of_a_torn_batch_does_not_stop_a_redundant_pair(scenario):
     for host in scenario.hosts:
         start_refused_node(cluster, host)
     report_bug_if(is_start_blocked(cluster, "no usable store", timeout="5s"), "it stays closed")
-
-
-@expect_bug("K972")
-def test_monitor_gets_a_new_address_after_a_power_cut(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1)
-    monitor = cluster.monitors[1]
-    cluster.cut_power(cluster.nodes)
-    shutil.rmtree(monitor.directory / "data")
-    start_nodes([*cluster.monitors[::2], *cluster.targets])
-    start_refused_node(cluster, cluster.hosts[0])
-    address = cluster.read_node_config(monitor)["address"]
-    cluster.replace_config_text(address, cluster.make_unused_address(monitor))
-    monitor.start_process()
-    is_blocked = is_timed_out(cluster, "config", "apply", timeout="5s")
-    report_bug_if(is_blocked, "all three monitors run, but have no quorum")
 
 
 @expect_bug("K1232")

@@ -10,7 +10,6 @@ from known_bug import expect_bug, report_bug_if
 from loop_device import attach_loop_device
 from slow_clusters import LONG_TIMEOUTS
 from store_files import create_sparse_file
-from test_rolling_upgrade import NEXT_FENCEVOL
 
 
 @pytest.fixture
@@ -43,12 +42,3 @@ def test_store_grows_on_xfs_if_the_added_space_is_free(xfs_directory, unstarted_
     result = cluster.try_cli("target", "grow", "target-1")
     report_bug_if("No space left" in result.stderr, result.stderr)
     assert result.returncode == 0, result.stderr
-
-
-@expect_bug("K1014")
-def test_finalize_fails_if_no_node_has_the_new_release(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
-    command = [NEXT_FENCEVOL, "--config", cluster.config_path, "upgrade", "finalize"]
-    result = run_command(*command, check=False)
-    report_bug_if(result.returncode == 0, result.stdout)

@@ -307,6 +307,11 @@ Json convert_statuses(const PairSet& pairs, const std::vector<ClusterStatus>& st
   }
   output["health"] = get_state_name(health);
   output["quorum"] = std::ranges::all_of(statuses, &ClusterStatus::has_quorum);
+  for (const Json& entry : entries) {
+    output["wire_level"] = std::min(output["wire_level"], entry["wire_level"]);
+    output["newest_wire_version"] =
+        std::max(output["newest_wire_version"], entry["newest_wire_version"]);
+  }
   output["spares"] = convert_spares(pairs.get_cluster_context().cluster, statuses);
   output["hosts"] = merge_hosts(merged["hosts"], statuses.size());
   for (uint32_t index = 0; index < statuses.size(); ++index) {

@@ -14,14 +14,16 @@ constexpr Duration poll_interval = 100ms;
 // A new leader hears every running node, also a spare, within this time.
 constexpr Duration report_timeout = max_spare_offer_interval + 1s;
 
-// Returns the newest wire version of any node, provided that every node of every pair supports it.
+// Returns the newest wire version of this program or of any node, provided that every node of every
+// pair supports it.
 Task<Result<WireVersion>> fetch_supported_level(const PairSet& pairs) {
   const auto statuses = co_await pairs.call_each_pair<ClusterStatus>(
       [](AdminContext pair) { return fetch_cluster_status(pair.loop, pair.cluster); });
   if (const Status status = pairs.combine_errors(statuses); !status) {
     co_return forward_error(status);
   }
-  WireVersion level = 0;
+  const Release& own_release = get_own_release();
+  WireVersion level = own_release.newest_wire_version;
   for (const Result<ClusterStatus>& status : statuses) {
     if (!status->has_quorum) {
       co_return make_error(ErrorCode::unavailable, "the monitors have no quorum");
@@ -31,8 +33,13 @@ Task<Result<WireVersion>> fetch_supported_level(const PairSet& pairs) {
   std::vector<Status> checks;
   checks.reserve(statuses.size());
   for (const Result<ClusterStatus>& status : statuses) {
-    checks.push_back(level > status->view.wire_level ? check_wire_level_support(*status, level)
-                                                     : Status{});
+    Status check =
+        level > status->view.wire_level ? check_wire_level_support(*status, level) : Status{};
+    // Two releases can have the same wire version.
+    if (check && level == own_release.newest_wire_version) {
+      check = check_release_name(*status, own_release.name);
+    }
+    checks.push_back(std::move(check));
   }
   co_return pairs.combine_errors(checks).map([level] { return level; });
 }

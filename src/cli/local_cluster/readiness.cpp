@@ -14,6 +14,10 @@ constexpr Duration progress_interval = 5s;
 // A restarted host waits for its previous epoch to be fenced, and without quorum indefinitely.
 constexpr Duration host_epoch_timeout = 10s;
 
+std::string describe_unreachable_shard(std::string_view host_name, size_t shard) {
+  return fmt::format("{} cannot reach the primary of shard {}", host_name, shard);
+}
+
 // Each function returns what is not ready, or an empty string.
 
 std::string describe_unready_part(const ClusterStatus& status, ReadinessGoal goal) {
@@ -44,6 +48,12 @@ std::string describe_unready_part(const ClusterStatus& status, ReadinessGoal goa
       return failure;
     }
   }
+  // A host's own answer covers only one of its pairs.
+  for (const HostStatus& host : status.hosts) {
+    if (const std::vector<size_t> shards = list_unreachable_shards(status, host); !shards.empty()) {
+      return describe_unreachable_shard(host.name, shards.front());
+    }
+  }
   return "";
 }
 
@@ -63,8 +73,7 @@ std::string describe_unready_host(const NodeConfig& host, const Result<HostReadi
                                                           std::ranges::none_of(nodes, is_host));
   std::string reason = is_exempt ? "" : describe_unready_host(host, readiness);
   if (reason.empty() && readiness && !readiness->unreachable_shards.empty()) {
-    return fmt::format("{} cannot reach the primary of shard {}", host.name,
-                       readiness->unreachable_shards.front());
+    return describe_unreachable_shard(host.name, to_integer(readiness->unreachable_shards.front()));
   }
   return reason;
 }

@@ -240,13 +240,22 @@ void add_disk(MetricSet& metrics, const DiskTraffic& disk) {
   }
 }
 
-void add_role_metrics(MetricSet& metrics, const HostStatistics& host) {
+void add_role_metrics(MetricSet& metrics, const HostMetrics& values) {
+  const HostStatistics& host = values.total;
   metrics.add_gauge("fencevol_host_ready", "1 if the host has an epoch and a lease.",
                     host.readiness.is_ready);
-  for (size_t shard = 0; shard < host.report.shards.size(); ++shard) {
-    metrics.add_gauge("fencevol_host_shard_reachable", "1 if the shard's primary answers the host.",
-                      host.report.shards[shard].is_reachable, {{"shard", std::to_string(shard)}});
+  for (uint32_t index = 0; index < values.pair_reports.size(); ++index) {
+    if (values.pair_reports.size() > 1) {
+      metrics.set_pair_label(PairIndex{index});
+    }
+    const std::vector<HostShardReport>& shards = values.pair_reports[index].shards;
+    for (size_t shard = 0; shard < shards.size(); ++shard) {
+      metrics.add_gauge("fencevol_host_shard_reachable",
+                        "1 if the shard's primary answers the host.", shards[shard].is_reachable,
+                        {{"shard", std::to_string(shard)}});
+    }
   }
+  metrics.remove_pair_label();
   metrics.add_gauge("fencevol_host_connections", "NBD connections.",
                     host.readiness.connection_count);
   metrics.add_gauge("fencevol_host_stale_clients", "Stale pairs of a running process and a disk.",
@@ -295,7 +304,7 @@ std::string format_metrics(const ClusterConfig& cluster, const NodeConfig& node,
   add_role(NodeRole::monitor, std::any_cast<std::vector<ClusterStatus>>(&statistics.by_role));
   add_role(NodeRole::target, std::any_cast<TargetStatisticsResponse>(&statistics.by_role));
   add_role(NodeRole::spare, std::any_cast<SpareState>(&statistics.by_role));
-  add_role(NodeRole::host, std::any_cast<HostStatistics>(&statistics.by_role));
+  add_role(NodeRole::host, std::any_cast<HostMetrics>(&statistics.by_role));
   for (const auto& [path, count] : get_counters()) {
     if (count != 0) {
       metrics.add_counter("fencevol_code_path_total", "Executions of a rare or recovery path.",

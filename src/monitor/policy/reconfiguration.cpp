@@ -335,6 +335,12 @@ Result<Decision> decide_reconfiguration(const View& view, const Evidence& eviden
       });
 }
 
+Result<Decision> decide_monitor_moves(const View& view, const std::vector<bool>& is_monitor_running,
+                                      const DesiredConfig& desired) {
+  Reconfiguration change(view, desired, /*accepts_data_loss=*/false);
+  return change.move_monitors(is_monitor_running).map([&] { return change.take_decision(); });
+}
+
 Result<Decision> decide_drain(const View& view, const Evidence& evidence, TargetId target,
                               bool is_drained) {
   if (to_integer(target) >= view.targets.size()) {

@@ -32,13 +32,17 @@ Decision decide_found_monitor(const View& view, MonitorId monitor, const std::st
 // For an operator's override of the waits of move_proof.h.
 void skip_move_proof(ViewDraft& draft);
 
-// Both increment View::operator_revision, also if nothing else changes.
+// These increment View::operator_revision, also if nothing else changes.
 
 // Makes every change from `view` to `desired`, or none. `is_monitor_running` is indexed by
 // MonitorId. A change that can cost saved writes needs `accepts_data_loss`.
 Result<Decision> decide_reconfiguration(const View& view, const Evidence& evidence,
                                         const std::vector<bool>& is_monitor_running,
                                         const DesiredConfig& desired, bool accepts_data_loss);
+
+// Makes only the changes of the monitors' addresses.
+Result<Decision> decide_monitor_moves(const View& view, const std::vector<bool>& is_monitor_running,
+                                      const DesiredConfig& desired);
 
 Result<Decision> decide_drain(const View& view, const Evidence& evidence, TargetId target,
                               bool is_drained);

@@ -47,6 +47,18 @@ class SaturatedAdapter : public Scenario {
     }
   }
 
+  // The load is 6.5 MB/s whatever the latency, so it is the peak rate of adapters without a limit.
+  void run_steady_load(Duration duration) {
+    for (const Duration end = simulator.get_time() + duration; simulator.get_time() < end;
+         simulator.run_for(10ms)) {
+      const size_t host = requests_.size() % host_count;
+      const uint64_t extent = requests_.size() / host_count % extents_per_host;
+      requests_.push_back(send_request(*clients[host], OperationKind::write,
+                                       CellRange::make_blocks(get_first_block(host, extent), 16),
+                                       /*is_fua=*/true));
+    }
+  }
+
   void finish_load() {
     for (const PendingRequest& request : std::exchange(requests_, {})) {
       EXPECT_EQ(wait_for_answer(request), Outcome::success);
@@ -106,18 +118,7 @@ TEST_F(SaturatedAdapter, IsNotInferredFromALongerPathThatCarriesTheLoad) {
   finish_load();
 }
 
-// The load is 6.5 MB/s whatever the latency, so it is the peak rate of adapters without a limit.
 TEST_F(SaturatedAdapter, IsNotInferredFromASteadyLoad) {
-  std::vector<PendingRequest> writes;
-  const auto run_steady_load = [&](Duration duration) {
-    for (const Duration end = simulator.get_time() + duration; simulator.get_time() < end;
-         simulator.run_for(10ms)) {
-      const size_t host = writes.size() % host_count;
-      const uint64_t block = get_first_block(host, writes.size() / host_count % extents_per_host);
-      writes.push_back(send_request(*clients[host], OperationKind::write,
-                                    CellRange::make_blocks(block, 16), /*is_fua=*/true));
-    }
-  };
   run_steady_load(3s);
   LinkConditions& conditions =
       network.get_link(get_target(1).machine, get_target(0).machine).conditions;
@@ -125,10 +126,21 @@ TEST_F(SaturatedAdapter, IsNotInferredFromASteadyLoad) {
   run_steady_load(6s);
   const bool is_excluded = cluster.get_observer().get_view().targets[1].slow_part == SlowPart::link;
   conditions = {};
-  for (const PendingRequest& write : writes) {
-    EXPECT_EQ(wait_for_answer(write), Outcome::success);
-  }
+  finish_load();
   EXPECT_TRUE(is_excluded) << "K1460";
+}
+
+// K1480. The heartbeats arrive until TCP's window is full, but their answers do not.
+TEST_F(SaturatedAdapter, UnderASteadyLoadExcusesNoUnansweredHeartbeat) {
+  run_steady_load(3s);
+  for (size_t monitor = 0; monitor < 3; ++monitor) {
+    network.cut_link(get_monitor(monitor).machine, get_target(0).machine);
+  }
+  run_steady_load(1500ms);
+  const ShardEpoch epoch = cluster.get_observer().get_view().shards[0].epoch;
+  network.heal_all_links();
+  finish_load();
+  EXPECT_GT(epoch, shards[0].epoch);
 }
 
 // The parameter is the adapter's rate in MiB/s. Four writers have 8 MiB in flight.
