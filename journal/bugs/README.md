@@ -565,3 +565,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1501](K1501-backup-recipes.md): Two recipes of the backup guide went wrong
 - [K1480](K1480-steady-load-delays-failover.md): A steady load tripled the time to a failover
 - [K970](K970-bad-sector-in-a-torn-batch.md): After a power cut, a bad sector in a torn batch stops a redundant pair (open)
+- [K1481](K1481-pending-write-displaces-a-reader.md): A pending first write displaced a later read-only attachment

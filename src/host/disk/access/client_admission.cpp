@@ -53,12 +53,22 @@ void WriterPermit::add_client_claims() {
   }
 }
 
+void WriterPermit::drop_unrecorded_claim() {
+  if (!is_recorded_writer()) {
+    claims_[static_cast<size_t>(ClaimKind::writer)].reset();
+  }
+}
+
+Task<Status> WriterPermit::check_not_attached(AttachmentRecord attachments) {
+  const Status status = co_await gate_->table_.attachment_claims_.check_no_owner_or_reader(
+      gate_->disk_id_, attachments);
+  co_return status ? status : make_error(ErrorCode::unauthenticated, "{}", status.error().message);
+}
+
 Task<Status> WriterPermit::request_takeover() {
   const AttachmentRecord attachments = gate_->attachments_;
-  if (Status status = co_await gate_->table_.attachment_claims_.check_no_owner_or_reader(
-          gate_->disk_id_, attachments);
-      !status) {
-    co_return make_error(ErrorCode::unauthenticated, "{}", status.error().message);
+  if (Status status = co_await check_not_attached(attachments); !status) {
+    co_return status;
   }
   if (Status status = co_await check_claims(); !status) {
     co_return status;

@@ -292,6 +292,11 @@ Task<Status> WriterPermit::take_over_disk(uint64_t idle_revision, AttachmentReco
     co_return status;
   }
   add_claim(ClaimKind::writer);  // Before the record, so that its readers find the claim.
+  // A reader's attach leaves the record unchanged, so each side tests after it has its own claim.
+  if (Status status = co_await check_not_attached(attachments); !status) {
+    drop_unrecorded_claim();
+    co_return status;
+  }
   WriterTable& table = gate_->table_;
   const uint64_t barrier_revision = is_tracking_reads() && state_->reads.barrier_revision != 0
                                         ? std::min(state_->reads.barrier_revision,
@@ -307,9 +312,7 @@ Task<Status> WriterPermit::take_over_disk(uint64_t idle_revision, AttachmentReco
   if (record.open_number != state_->open_number || record.grant_revision != record.revision ||
       record.has_displaced_source(*state_) ||
       record.has_passed_barrier(state_->open_number, barrier_revision)) {
-    if (!is_recorded_writer()) {
-      claims_[static_cast<size_t>(ClaimKind::writer)].reset();
-    }
+    drop_unrecorded_claim();
     co_return {};  // The next attempt refuses the write, or waits.
   }
   increment_counter<"disk.writer_takeover">();

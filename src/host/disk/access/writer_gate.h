@@ -162,6 +162,8 @@ class WriterPermit {
   Task<Status> run_counted_takeover(Task<Status> takeover);
   // It has no effect if `attachments` has changed, or if `idle_revision` is not 0 and another
   // client was permitted to write after it.
+  Task<Status> check_not_attached(AttachmentRecord attachments);
+  void drop_unrecorded_claim();
   Task<Status> take_over_disk(uint64_t idle_revision, AttachmentRecord attachments);
   Task<Status> record_shared_writer();
   // Returns whether a client that has not written needs what another one may have overwritten.
