@@ -28,6 +28,8 @@ Each runtime directory has one segment, with the registry's revision and the cra
 A segment has no key, because any user could take a key first. It names its directory and that inode, and a host scans its user's segments. Nothing removes a segment with its
 directory, and a machine has only 4,096, so the scan also removes those of deleted directories.
 
+A host that uses one directory clears the registry's version in its other ones ([K1452](bugs/K1452-former-runtime-directory.md)).
+
 A missing segment makes the attachments stale after a crash. Accepting the log instead would serve containers that get a new IPC namespace at each start, but would trust a log that nothing verifies.
 A log of release 0.3.0 has no segment. A trailer, which that release ignores, tells the two apart, so the upgrade and the way back need no new format.
 In a manual run, an attachment kept its unflushed write through six kills of its host, with each of the two releases following each.

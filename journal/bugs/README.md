@@ -542,7 +542,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1342](K1342-two-unexplained-test-failures.md): Two tests have failed once each (open)
 - [K1450](K1450-torn-copy-after-a-restart.md): A token's copy of a shared disk is torn after a clean restart
 - [K1451](K1451-interrupted-detach.md): Some interrupted detaches cannot be repeated (open)
-- [K1452](K1452-former-runtime-directory.md): A former runtime directory counts as current (open)
+- [K1452](K1452-former-runtime-directory.md): A former runtime directory counts as current
 - [K1460](K1460-steady-load-hides-a-slow-link.md): A steady load hides a slow link
 - [K1461](K1461-starved-target-is-never-excluded.md): A permanently starved target is never excluded
 - [K1462](K1462-drain-ends-before-a-late-failover.md): The crash drain gave up before the failover of an overloaded target

@@ -13,11 +13,14 @@
 #include <filesystem>
 
 #include "base/log.h"
+#include "base/pair_config.h"
 #include "base/release.h"
 #include "base/units.h"
 #include "cli/metrics/metrics_server.h"
 #include "cli/shutdown_timer.h"
 #include "cluster/node.h"
+#include "cluster/runtime_versions.h"
+#include "runtime/file/kernel_region.h"
 #include "runtime/file/mapped_region.h"
 #include "runtime/file/system_files.h"
 #include "runtime/marker_directory.h"
@@ -148,6 +151,23 @@ std::unique_ptr<MetricsServer> start_metrics_server(const NodeContext& context, 
 
 constexpr RegionFunctions region_functions{read_region_file, list_directory_names};
 
+// P7: the registries in a host's former runtime directories lack the clients that follow.
+void outdate_former_registries(const ClusterConfig& cluster, const NodeConfig& host) {
+  std::map<uint64_t, std::string> directories;
+  for (uint32_t index = 0; index < max_pair_count; ++index) {
+    const auto pair = static_cast<PairIndex>(index);
+    directories[compute_host_key(get_pair_cluster_id(cluster.cluster_id, pair), host.name)] =
+        get_pair_directory(host.runtime_directory, pair);
+  }
+  visit_directory_segments([&](std::string_view directory, MutableByteView region) {
+    auto& versions = *reinterpret_cast<RuntimeVersions*>(region.data());
+    const auto current = directories.find(versions.host_key);
+    if (current != directories.end() && current->second != directory) {
+      versions.registry_epoch = 0;
+    }
+  });
+}
+
 std::unique_ptr<Node> start_node(NodeRole role, const NodeContext& context) {
   if (role == NodeRole::monitor) {
     return start_monitor_node(context);
@@ -155,9 +175,11 @@ std::unique_ptr<Node> start_node(NodeRole role, const NodeContext& context) {
   if (role == NodeRole::spare) {
     return start_spare_node(context);
   }
-  return role == NodeRole::target
-             ? start_target_node(context)
-             : start_host_node(context, open_holder_markers, &region_functions);
+  if (role == NodeRole::target) {
+    return start_target_node(context);
+  }
+  outdate_former_registries(context.cluster, context.node);
+  return start_host_node(context, open_holder_markers, &region_functions);
 }
 
 Status run_until_stopped(const ClusterConfig& cluster, NodeReference node,

@@ -2,6 +2,8 @@
 // file of another version has been replaced by older content, or was written by release 0.3.0.
 #pragma once
 
+#include "base/checksum.h"
+#include "base/codec.h"
 #include "runtime/node_context.h"
 
 namespace fencevol {
@@ -13,16 +15,25 @@ struct RuntimeVersions {
   uint64_t checksum_sum;
   uint64_t next_checksum_sum;
   uint64_t confirmed_epoch;  // No epoch after `registry_epoch`, up to this one, has had a client.
+  uint64_t host_key;         // A result of compute_host_key().
 };
 static_assert(sizeof(RuntimeVersions) <= kernel_region_size);
+
+// `cluster_id` is that of the pair.
+inline uint64_t compute_host_key(ClusterId cluster_id, const std::string& host_name) {
+  return compute_keyed_checksum(encode(host_name), to_integer(cluster_id));
+}
 
 class MappedVersions {
  public:
   // Requires that the runtime directory exists.
   static Result<MappedVersions> map_versions(const NodeContext& context) {
     return context.runtime.map_kernel_region(context.node.runtime_directory)
-        .map([](std::unique_ptr<VolatileRegion> region) {
-          return MappedVersions(std::move(region));
+        .map([&](std::unique_ptr<VolatileRegion> region) {
+          MappedVersions mapping(std::move(region));
+          mapping.get_versions().host_key =
+              compute_host_key(context.cluster.cluster_id, context.node.name);
+          return mapping;
         });
   }
 

@@ -127,22 +127,27 @@ def test_each_list_has_each_moving_disk_once(cluster):
         removal.result()
 
 
-@pytest.mark.parametrize("fault", ["deleted", "older_copy", "older_content"])
+@pytest.mark.parametrize("fault", ["deleted", "older_copy", "older_content", "former_directory"])
 def test_stale_client_is_refused_for_a_new_disk_of_its_name_in_another_pair(cluster, fault):
-    """K916. Only the summary in pair 1 lists this process, and that pair answers last."""
+    """K916, K1452. Only the summary in pair 1 lists this process, and that pair answers last."""
     host = cluster.hosts[1]
     directory = cluster.get_runtime_directory(host)
     old_directory = cluster.scratch_directory / "old-runtime"
     run_qemu_io(host, "vm", "read 0 4k")
     host.stop_process()
     shutil.copytree(directory, old_directory)
+    settings = [f'"{directory}"', f'"{cluster.scratch_directory}/new-runtime"']
+    if fault == "former_directory":
+        cluster.replace_config_text(*settings)
     host.start_process()
     handle = connect_handle(host, "vm")
     handle.pwrite(b"\2" * 4096, 0)
     host.kill_process()
-    if fault != "older_content":
+    if fault == "former_directory":
+        cluster.replace_config_text(*reversed(settings))
+    if fault in ("deleted", "older_copy"):
         shutil.rmtree(directory)
-    if fault != "deleted":
+    if fault in ("older_copy", "older_content"):
         shutil.copytree(old_directory, directory, dirs_exist_ok=True)
     cluster.run_cli("host", "fence", host.name)
     cluster.run_cli("disk", "delete", "vm")

@@ -63,10 +63,8 @@ bool is_directory_deleted(const Segment& segment) {
   return attributes.st_dev == segment.device && attributes.st_ino != segment.inode;
 }
 
-// Returns null if `directory` has no segment.
-std::unique_ptr<SegmentMapping> scan_segments(const std::string& directory,
-                                              const struct stat& attributes) {
-  std::unique_ptr<SegmentMapping> found;
+// Calls `visit` with the id, the status and a mapping of each segment of this user.
+void visit_segments(Callback<int, const shmid_ds&, std::unique_ptr<SegmentMapping>> visit) {
   shmid_ds status{};
   const int last_index = ::shmctl(0, IPC_INFO, &status);
   for (int index = 0; index <= last_index; ++index) {
@@ -76,21 +74,36 @@ std::unique_ptr<SegmentMapping> scan_segments(const std::string& directory,
       continue;
     }
     auto mapping = SegmentMapping::attach_segment(segment_id);
-    if (!mapping || (*mapping)->get_segment().magic != segment_magic) {
-      continue;
-    }
-    const Segment& segment = (*mapping)->get_segment();
-    if (segment.device == attributes.st_dev && segment.inode == attributes.st_ino &&
-        segment.directory.data() == directory) {
-      found = std::move(*mapping);
-    } else if (status.shm_nattch == 0 && is_directory_deleted(segment)) {
-      ::shmctl(segment_id, IPC_RMID, nullptr);
+    if (mapping && (*mapping)->get_segment().magic == segment_magic) {
+      visit(segment_id, status, std::move(*mapping));
     }
   }
+}
+
+// Returns null if `directory` has no segment.
+std::unique_ptr<SegmentMapping> scan_segments(const std::string& directory,
+                                              const struct stat& attributes) {
+  std::unique_ptr<SegmentMapping> found;
+  visit_segments(
+      [&](int segment_id, const shmid_ds& status, std::unique_ptr<SegmentMapping> mapping) {
+        const Segment& segment = mapping->get_segment();
+        if (segment.device == attributes.st_dev && segment.inode == attributes.st_ino &&
+            segment.directory.data() == directory) {
+          found = std::move(mapping);
+        } else if (status.shm_nattch == 0 && is_directory_deleted(segment)) {
+          ::shmctl(segment_id, IPC_RMID, nullptr);
+        }
+      });
   return found;
 }
 
 }  // namespace
+
+void visit_directory_segments(Callback<std::string_view, MutableByteView> visit) {
+  visit_segments([&](int, const shmid_ds&, std::unique_ptr<SegmentMapping> mapping) {
+    visit(mapping->get_segment().directory.data(), mapping->get_bytes());
+  });
+}
 
 Result<std::unique_ptr<VolatileRegion>> map_directory_segment(const std::string& directory) {
   struct stat attributes {};
