@@ -421,6 +421,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1151](K1151-merge-into-an-uncommitted-mapping.md): A merge moved the only copy into a client's uncommitted extent
 - [K946](K946-migration-leaves-a-stale-guest.md): A migration succeeds, and leaves a stale guest
 - [K950](K950-libvirtd-crash-or-restart.md): After a crash or restart of libvirtd, a restore is refused, or guests stay paused
+- [K951](K951-orderly-close-makes-a-client-stale.md): An orderly close made a client stale
 - [K952](K952-reader-cannot-attach-or-connect.md): One backing store under two disks cannot start, and a long snapshot name cannot be attached
 - [K953](K953-held-host-is-on.md): The fence agent reports a held host as on
 - [K1161](K1161-stop-waits-for-an-unused-attachment.md): The clean stop of a host never ends if an attachment without a client remains
@@ -522,6 +523,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1163](K1163-poweroff-leaves-vms-attached.md): A hypervisor's poweroff leaves ended VMs attached
 - [K1021](K1021-slow-target-beside-a-busy-peer.md): The scenario `target-slow` can wait for an exclusion that no rule promises
 - [K1219](K1219-stopped-clock.md): A host whose clock has stopped serves outdated cached reads (open)
+- [K1242](K1242-broken-connection-or-late-restore.md): A broken connection of a shared disk, or a late restore, is refused (open)
 - [K1246](K1246-checkers-excuse-errors.md): The checkers excuse errors without their cause
 - [K1226](K1226-torn-copy-of-a-shared-disk.md): A copy of a shared disk is of no single instant
 - [K1247](K1247-unexplained-failure-of-the-long-run.md): `test_long_run[operator_actions-4]` failed twice (open)

@@ -12,7 +12,7 @@ from attachments import (
     run_refused,
 )
 from clients import QemuClient, connect_handle, open_disk, run_qemu_io
-from harness import run_command, wait_until
+from harness import FENCEVOL, run_command, wait_until
 from store_files import stop_second_target
 from test_hidden_clients import start_socat, start_storage_daemon
 from test_second_starts import INCOMING, Vm
@@ -329,3 +329,11 @@ def test_token_file_of_a_newer_release_is_not_erased(cluster):
     host.start_process()
     host.stop_process()
     assert path.read_bytes() == content
+
+
+def test_close_by_the_library_keeps_a_shared_attachment(host, shared_disk):
+    """K951."""
+    export = f"/{attach_disks(host, shared_disk)}/{shared_disk}"
+    for bit_index in (0, 1):
+        run_command(FENCEVOL, "bit", "set", "--socket", host.socket_path, export, bit_index)
+    run_qemu_io(host, export, "read -P 3 0 1")

@@ -56,17 +56,6 @@ def test_reader_of_a_crashed_host_resumes_after_a_move(unstarted_cluster):
         raise
 
 
-@expect_bug("K951")
-def test_close_by_the_library_keeps_a_shared_attachment(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
-    host = cluster.hosts[0]
-    export = attach_export(host, cluster.create_disk(is_shared=True))
-    command = [FENCEVOL, "bit", "set", "--socket", host.socket_path, export]
-    run_command(*command, 0)
-    result = run_command(*command, 1, check=False)
-    report_bug_if("stale" in result.stderr, result.stderr)
-    assert result.returncode == 0, result.stderr
 
 
 @expect_bug("K1242")

@@ -356,7 +356,9 @@ Task<> ClientConnection::close_disk() {
   end_held_locks();
   const uint64_t disk_id = session_->get_handle()->get_info().id;
   const bool is_clean_stop = state_ == State::closing_for_clean_stop;
-  if (transmission_ && !is_clean_stop && !transmission_->has_received_disconnect()) {
+  // The library never reconnects, so it repeats no request.
+  if (transmission_ && !is_clean_stop && !transmission_->has_received_disconnect() &&
+      !transmission_->has_application_commands()) {
     session_->mark_connection_broken();
   }
   if (is_clean_stop && may_have_lost_relayed_reply()) {

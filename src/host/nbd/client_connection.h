@@ -118,6 +118,8 @@ class ClientConnection final : private StreamHandler,
   // Requires that it is paused and drained. Closes the disk and opens it in `pair`, or else ends
   // the connection. It is drained again afterwards.
   void start_reopen(PairReference pair);
+  // Whether its client has closed it before the end of that reopen.
+  bool was_closed_during_move() const { return was_closed_during_move_; }
 
  private:
   enum class State : uint8_t { serving, closing, closing_for_clean_stop };
@@ -194,6 +196,7 @@ class ClientConnection final : private StreamHandler,
   bool have_locks_ended_ = false;
   bool has_read_only_lock_token_ = false;
   bool is_paused_ = false;
+  bool was_closed_during_move_ = false;
   bool is_suspended_by_fence_ = false;
   bool has_timed_out_ = false;  // The host, not the client, has closed the socket.
   // The rest of Limits::close_timeout, as of the time when `timeout_timer_` was last started.

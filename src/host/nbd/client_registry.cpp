@@ -586,10 +586,17 @@ void ClientRegistry::request_reopen(const ProcessIdentity& client, uint64_t disk
   record.awaits_reopen = record.reserves_disk = record.state == ClientState::suspended;
 }
 
-void ClientRegistry::finish_move(uint64_t disk_id) {
+size_t ClientRegistry::finish_move(uint64_t disk_id,
+                                   const std::set<ProcessIdentity>& closed_clients) {
+  const size_t removed_count = std::erase_if(records_, [&](const auto& entry) {
+    const auto& [key, record] = entry;
+    return record.is_moving && key.second == disk_id && record.state == ClientState::suspended &&
+           !record.awaits_reopen && closed_clients.contains(key.first);
+  });
   for (auto& [key, record] : records_) {
     record.is_moving = record.is_moving && key.second != disk_id;
   }
+  return removed_count;
 }
 
 void ClientRegistry::forbid_resume(const ProcessIdentity& client, uint64_t disk_id) {

@@ -137,8 +137,10 @@ class ClientRegistry {
                         std::optional<OpenHistory> history);
   // Reserves the disk of a suspended client until the host has opened it for that client.
   void request_reopen(const ProcessIdentity& client, uint64_t disk_id);
-  // Follows the reopens of all clients that add_moved_client() has added for the disk.
-  void finish_move(uint64_t disk_id);
+  // Follows the reopens of all clients that add_moved_client() has added for the disk. Removes the
+  // suspended ones that are among `closed_clients`, as a close does, and returns their
+  // count.
+  size_t finish_move(uint64_t disk_id, const std::set<ProcessIdentity>& closed_clients);
 
   // Makes the client stale where a clean stop would suspend it.
   void forbid_resume(const ProcessIdentity& client, uint64_t disk_id);

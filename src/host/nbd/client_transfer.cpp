@@ -163,7 +163,18 @@ void ClientTransfer::unlock_tokens() {
 
 void ClientTransfer::resume_clients() {
   unlock_tokens();
-  destination_->get_registry().finish_move(destination_disk_id_);
+  std::set<ProcessIdentity> closed_clients;
+  for (const ClientConnection* connection : connections_) {
+    closed_clients.insert(connection->get_session().get_client());
+  }
+  for (const ClientConnection* connection : connections_) {
+    if (!connection->was_closed_during_move()) {
+      closed_clients.erase(connection->get_session().get_client());
+    }
+  }
+  if (destination_->get_registry().finish_move(destination_disk_id_, closed_clients) != 0) {
+    destination_->get_committer().schedule_commit();
+  }
   for (const AttachmentKey& key : std::exchange(keys_, {})) {
     source_->get_attachments().set_moving(key, false);
     destination_->get_attachments().set_moving(key, false);
@@ -228,6 +239,8 @@ Task<> ClientConnection::reopen_disk(PairReference pair) {
         add_error_context(fmt::format("cannot follow disk '{}' to its new pair", name), status)
             .error());
     abort_connection();
+  } else {
+    was_closed_during_move_ = state_ == State::closing;
   }
 }
 
