@@ -1,5 +1,8 @@
 """Only `handover` and `detach --migrated` let a successor write, and only `--saved` a restore."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import nbd
 import pytest
 
@@ -8,6 +11,8 @@ from attachments import (
     run_on_host, run_refused,
 )
 from clients import QemuClient, open_disk, run_qemu_io, start_waiting_write
+from harness import FENCEVOL, run_command
+from slow_clusters import LONG_TIMEOUTS
 from test_resumption import FENCE_SETTINGS, pause_until_fenced
 
 for_each_policy = pytest.mark.parametrize("is_shared", [False, True], ids=["owner", "shared"])
@@ -154,3 +159,59 @@ def test_disk_that_was_unplugged_and_plugged_again_is_restored(host, disk):
     assert "excludes" in run_refused(host, "detach", "--saved", "--migrated", token)
     run_on_host(host, "detach", "--saved", token)
     attach_disks(host, "--after", token, disk)
+
+
+def test_clean_stop_of_a_shared_source_refuses_a_running_attach(unstarted_cluster):
+    """K947: the attach has tested the shared disk, and waits for the root disk's reader."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=3, settings=LONG_TIMEOUTS)
+    source, destination, reader_host = cluster.hosts
+    disks = [cluster.create_disk(), cluster.create_disk(is_shared=True)]
+    token = attach_disks(source, *disks)
+    with open_disk(reader_host, disks[0]), ThreadPoolExecutor() as executor:
+        reader_host.pause_process()
+        try:
+            command = [FENCEVOL, "attach", "--socket", destination.socket_path, "--from", token]
+            attach = executor.submit(run_command, *command, *disks, check=False)
+            time.sleep(1)  # If the attach begins later, its first test refuses it.
+            source.stop_process()
+        finally:
+            reader_host.resume_process()
+    assert "--from" in attach.result().stderr
+    source.start_process()
+    assert get_states(source, token) == dict(zip(disks, ["owner", "shared"]))
+    hand_over_export(destination, f"/{attach_disks(destination, '--from', token, *disks)}/")
+
+
+def attach_many_disks(cluster, host, count):
+    """Returns the token and the disks."""
+    disks = [f"many-{index}" for index in range(count)]
+    cluster.run_cli("disk", "create", *disks, "--size", "1M")
+    return attach_disks(host, *disks), disks
+
+
+def test_host_with_too_many_reservations_hands_over_during_its_stop(unstarted_cluster):
+    """K947."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=LONG_TIMEOUTS)
+    host, other_host = cluster.hosts
+    attach_many_disks(cluster, host, 500)
+    migrations = [start_migration(cluster, is_shared) for is_shared in (False, True)]
+    host.stop_process()
+    for _, _, new in migrations:
+        hand_over_export(other_host, new)
+        run_qemu_io(other_host, new, "write 0 4k")
+
+
+def test_successor_outlasts_a_stop_that_cannot_list_its_predecessor(unstarted_cluster):
+    """K947."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=LONG_TIMEOUTS)
+    host, other_host = cluster.hosts
+    token, disks = attach_many_disks(cluster, host, 501)
+    successor = attach_disks(other_host, "--from", token, *disks)
+    host.stop_process()
+    assert "start that host" in run_refused(other_host, "handover", successor)
+    host.start_process()
+    run_on_host(host, "detach", "--migrated", token)
+    assert get_states(other_host, successor) == dict.fromkeys(disks, "owner")

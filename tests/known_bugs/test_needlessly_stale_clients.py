@@ -12,33 +12,6 @@ from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
 from slow_clusters import LONG_TIMEOUTS, repeat_on_new_clusters, start_command
 
 
-@expect_bug("K947")
-def test_clean_stop_of_the_source_during_an_attach_permits_the_handover():
-    def run_attempt(cluster):
-        cluster.start_cluster(host_count=3, settings=LONG_TIMEOUTS)
-        source, destination, reader_host = cluster.hosts
-        root_disk, shared_disk = cluster.create_disk(), cluster.create_disk(is_shared=True)
-        token = attach_disks(source, root_disk, shared_disk)
-        writer = connect_handle(source, f"/{token}/{shared_disk}")
-        writer.pwrite(bytes(BLOCK_SIZE), 0, nbd.CMD_FLAG_FUA)
-        reader = connect_handle(reader_host, root_disk)
-        reader_host.pause_process()  # The attach of the root disk waits for each reader's host.
-        options = ["--socket", destination.socket_path]
-        with start_command("attach", *options, "--from", token, root_disk, shared_disk) as attach:
-            time.sleep(1)
-            source.send_signal(signal.SIGTERM)
-            time.sleep(1)
-            reader_host.resume_process()
-            successor = attach.communicate()[0].strip()
-        wait_until(lambda: source.get_pid() is None, f"{source.name} has exited")
-        reader.shutdown()
-        if attach.returncode == 0:
-            handover = run_command(FENCEVOL, "handover", *options, successor, check=False)
-            report_bug_if("became stale first" in handover.stderr, handover.stderr)
-
-    repeat_on_new_clusters(run_attempt)
-
-
 @expect_bug("K949")
 def test_reader_of_a_crashed_host_resumes_after_a_move(unstarted_cluster):
     cluster = unstarted_cluster

@@ -555,7 +555,7 @@ Task<Status> AttachmentTable::suspend_entry(Entry& entry) {
     Status status = co_await entry.attachment->flush_writes();
     if (status) {
       save_record(entry, ClientState::suspended);
-      registry_.start_reservation(entry.key);
+      registry_.start_reservation(entry.key, entry.attachment->has_successor());
       status = co_await committer_.commit_changes();
     }
     if (status) {

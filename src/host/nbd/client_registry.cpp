@@ -660,7 +660,10 @@ void ClientRegistry::cancel_reservations_except(const std::vector<SuspendedClien
   }
 }
 
-void ClientRegistry::start_reservation(const AttachmentKey& key) {
+void ClientRegistry::start_reservation(const AttachmentKey& key, bool has_successor) {
+  if (has_successor) {
+    migration_sources_.insert(key);
+  }
   SavedAttachment& record = attachments_.at(key);
   if (record.state == ClientState::suspended && !std::exchange(record.position.was_fenced, true)) {
     reserving_attachments_.insert(key);
@@ -674,6 +677,7 @@ void ClientRegistry::finish_reservation(const AttachmentKey& key) {
 }
 
 std::vector<uint64_t> ClientRegistry::list_reserved_disks() const {
+  std::vector<uint64_t> keys;
   std::set<uint64_t> disk_ids;
   for (const auto& [key, record] : records_) {
     if (record.reserves_disk || record.awaits_reopen) {
@@ -684,10 +688,15 @@ std::vector<uint64_t> ClientRegistry::list_reserved_disks() const {
     if (attachment.state == ClientState::suspended &&
         (!attachment.position.was_fenced || reserving_attachments_.contains(key))) {
       disk_ids.insert(get_attached_disk_key(attachment.position.disk_id));
-      disk_ids.insert(get_attachment_key(attachment.position.id));
+      if (migration_sources_.contains(key)) {
+        keys.push_back(get_attachment_key(attachment.position.id));
+      } else {
+        disk_ids.insert(get_attachment_key(attachment.position.id));
+      }
     }
   }
-  return {disk_ids.begin(), disk_ids.end()};
+  keys.insert(keys.end(), disk_ids.begin(), disk_ids.end());
+  return keys;
 }
 
 // I6: these clients may have lost acknowledged writes.

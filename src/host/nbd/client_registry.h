@@ -162,8 +162,9 @@ class ClientRegistry {
   void cancel_reservations_except(const std::vector<SuspendedClient>& kept_clients);
   // For an attachment that a clean stop has suspended. The stop may still end in a fence, so the
   // attachment counts as fenced until the second call, which follows the reservation's commit.
-  void start_reservation(const AttachmentKey& key);
+  void start_reservation(const AttachmentKey& key, bool has_successor);
   void finish_reservation(const AttachmentKey& key);
+  // Returns the keys of a ReservedDiskBlock, the most important first.
   std::vector<uint64_t> list_reserved_disks() const;
 
   // Forgets every handle. Returns the number of records that became stale.
@@ -233,6 +234,7 @@ class ClientRegistry {
   std::map<std::pair<ProcessIdentity, uint64_t /*disk_id*/>, Record> records_;
   AttachmentRecords attachments_;
   std::set<AttachmentKey> reserving_attachments_;
+  std::set<AttachmentKey> migration_sources_;         // Those of them that had a successor.
   std::vector<AttachmentKey> undecided_attachments_;  // They resume only after a drain.
 };
 

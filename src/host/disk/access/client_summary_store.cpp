@@ -26,10 +26,10 @@ Task<Status> ClientSummaryStore::save_summary(ClientSummary summary,
                                               std::vector<uint64_t> reserved_disk_ids) {
   const HostIdentity identity = store_.get_volume().get_identity();
   ReservedDiskBlock reserved_disks;
-  if (reserved_disk_ids.size() > ReservedDiskBlock::max_disk_count) {
-    reserved_disks = {.epoch = identity.epoch, .reserves_all_disks = true};
-  } else if (!reserved_disk_ids.empty() || was_stopped_at_upgrade(identity.host)) {
-    reserved_disks = {.epoch = identity.epoch, .disk_ids = std::move(reserved_disk_ids)};
+  if (!reserved_disk_ids.empty() || was_stopped_at_upgrade(identity.host)) {
+    const bool reserves_all_disks = reserved_disk_ids.size() > ReservedDiskBlock::max_disk_count;
+    reserved_disk_ids.resize(std::min(reserved_disk_ids.size(), ReservedDiskBlock::max_disk_count));
+    reserved_disks = {identity.epoch, reserves_all_disks, std::move(reserved_disk_ids)};
   }
   summary_ = std::move(summary);
   if (std::exchange(reserved_disks_, reserved_disks) != reserved_disks) {

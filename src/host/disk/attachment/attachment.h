@@ -65,7 +65,9 @@ class Attachment {
   // reconnect.
   virtual void record_handle_close(bool is_broken) = 0;
 
+  // For a clean stop, once.
   virtual Task<Status> flush_writes() = 0;
+  virtual bool has_successor() const = 0;
   // As DiskHandle::check_writes_committed().
   virtual bool check_writes_committed() = 0;
   virtual bool is_lease_held() const = 0;

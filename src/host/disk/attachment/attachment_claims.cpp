@@ -10,6 +10,15 @@ uint64_t get_token_claim_offset(AttachmentState state, ClientToken token) {
   return (state == AttachmentState::read_only ? 1 : 2) * client_token_limit + to_integer(token);
 }
 
+// The last range. A token is nonzero, and the end of a lock must not overflow.
+uint64_t get_stop_claim_offset(ClientToken token) {
+  return 3 * client_token_limit + to_integer(token) - 1;
+}
+
+AdvisoryLock make_claim(uint64_t disk_id, uint64_t offset) {
+  return {{AdvisoryNamespace::attachment, disk_id}, offset, offset + 1, LockMode::exclusive};
+}
+
 }  // namespace
 
 Task<> AttachmentClaims::acquire_claim(AdvisoryLockGuard& claim, ClientToken token,
@@ -18,9 +27,23 @@ Task<> AttachmentClaims::acquire_claim(AdvisoryLockGuard& claim, ClientToken tok
       position.state == AttachmentState::owner || position.state == AttachmentState::successor;
   const uint64_t offset =
       is_in_header ? to_integer(position.id) : get_token_claim_offset(position.state, token);
-  const AdvisoryLock lock{
-      {AdvisoryNamespace::attachment, position.disk_id}, offset, offset + 1, LockMode::exclusive};
+  const AdvisoryLock lock = make_claim(position.disk_id, offset);
   co_await claim.acquire(volume_, lock, true);
+}
+
+Task<> AttachmentClaims::acquire_stop_claim(AdvisoryLockGuard& claim, uint64_t disk_id,
+                                            ClientToken token) {
+  const AdvisoryLock lock = make_claim(disk_id, get_stop_claim_offset(token));
+  co_await claim.acquire(volume_, lock, true);
+}
+
+// The stop claim outlasts the token's claim, so it is tested first.
+Task<bool> AttachmentClaims::is_shared_source_running(uint64_t disk_id, ClientToken token) {
+  const bool is_stopping = co_await has_claim(disk_id, get_stop_claim_offset(token));
+  if (is_stopping) {
+    co_return false;
+  }
+  co_return co_await has_token_claim(disk_id, AttachmentState::shared, token);
 }
 
 // The lock is shared, so that two concurrent calls do not conflict.

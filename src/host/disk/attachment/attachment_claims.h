@@ -18,6 +18,10 @@ class AttachmentClaims {
       : volume_(volume), summaries_(summaries) {}
 
   Task<> acquire_claim(AdvisoryLockGuard& claim, ClientToken token, AttachmentPosition position);
+  // Shows that a shared attachment's host is stopping, and will ignore any further successor.
+  Task<> acquire_stop_claim(AdvisoryLockGuard& claim, uint64_t disk_id, ClientToken token);
+  // Whether the shared attachment has its claim, and no stop claim.
+  Task<bool> is_shared_source_running(uint64_t disk_id, ClientToken token);
   Task<Result<Liveness>> get_liveness(uint64_t disk_id, AttachmentHolder holder);
   // For an attachment of a shared disk. Its reservation is found only if `holder.is_set()`.
   Task<Result<Liveness>> get_shared_liveness(uint64_t disk_id, AttachmentHolder holder);

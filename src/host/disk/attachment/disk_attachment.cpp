@@ -117,11 +117,17 @@ Task<Status> DiskAttachment::commit_attach() {
     is_recorded_ = true;
     update_state();
     if (header->attachments.owner != plan_.header.attachments.owner ||
-        plan_.is_shared_migration() || plan_.header.attachments.successor.is_set()) {
+        plan_.is_shared_migration() || plan_.state == AttachmentState::successor ||
+        plan_.header.attachments.successor.is_set()) {
       co_await context_.writers.announce_change(info_.id);
     }
     if (plan_.state == AttachmentState::owner) {
       granted_revision_ = header->writer.revocation_revision;
+    }
+  }
+  if (plan_.is_shared_migration()) {
+    if (Status status = co_await check_shared_source(); !status) {
+      co_return status;
     }
   }
   co_return check_staleness();
@@ -148,6 +154,13 @@ Task<Status> DiskAttachment::hand_over_disk() {
 bool DiskAttachment::has_predecessor() const {
   return is_successor() || (position_.state == AttachmentState::shared &&
                             gate_->get_attachments().find_shared_migration(token_) != nullptr);
+}
+
+bool DiskAttachment::has_successor() const {
+  const AttachmentRecord& record = gate_->get_attachments();
+  return (position_.state == AttachmentState::owner && record.successor.is_set()) ||
+         std::ranges::any_of(record.shared_migrations,
+                             [this](const auto& entry) { return entry.source.token == token_; });
 }
 
 bool DiskAttachment::has_write_grant() const {
@@ -261,12 +274,19 @@ Task<Status> DiskAttachment::commit_predecessor_writes() {
     // owner.
     const TimePoint now = context_.loop.get_time();
     deadline = deadline.value_or(now + owner_resumption_timeout);
-    if (is_successor() && record.is_attached && now < *deadline) {
+    const bool is_unknown = *liveness == Liveness::unknown;
+    if ((is_unknown || (is_successor() && record.is_attached)) && now < *deadline) {
       co_await sleep_for(context_.loop, handover_poll_interval);
       if (Status status = co_await refresh_record(); !status) {
         co_return status;
       }
       continue;
+    }
+    if (is_unknown) {
+      co_return make_error(ErrorCode::busy,
+                           "the predecessor of token {} for disk '{}' may have lost writes, which "
+                           "only its host knows; start that host, or run `fencevol host fence`",
+                           format_client_token(token_), info_.name);
     }
     const Result<bool> is_applied = co_await update_header(record, [&](DiskHeader& header) {
       increment_counter<"attachment.successor_lost_owner">();
@@ -434,6 +454,7 @@ Task<> DiskAttachment::close_attachment() {
   }
   co_await await_callback([this](auto done) { own_handle_->close(std::move(done)); });
   claim_.release();
+  stop_claim_.release();
 }
 
 Status DiskAttachment::check_staleness() const {

@@ -36,6 +36,7 @@ class DiskAttachment final : public Attachment,
   void record_handle_close(bool is_broken) override;
   Task<Status> flush_writes() override;
   bool check_writes_committed() override { return own_handle_->check_writes_committed(); }
+  bool has_successor() const override;
   bool is_lease_held() const override { return context_.volume.is_lease_held(); }
   Task<> close_attachment() override;
 
@@ -87,6 +88,8 @@ class DiskAttachment final : public Attachment,
   // In shared_migration.cpp.
   Task<Status> grant_shared_writes();
   Task<Status> hand_over_shared_disk();
+  // Fails unless a clean stop of the source would let this successor find its reservation.
+  Task<Status> check_shared_source();
   // Lets the successors find this source's reservation. Requires that its writes are committed.
   Task<Status> record_shared_source();
   // Makes this attachment's successors stale, and aborts its own migration. Requires is_stale().
@@ -108,6 +111,7 @@ class DiskAttachment final : public Attachment,
   bool is_granting_ = false;
   Condition grant_finished_;
   Callback<> on_stale_;
+  AdvisoryLockGuard stop_claim_;
   AdvisoryLockGuard claim_;
   const std::unique_ptr<ClientHandle> own_handle_;
 };

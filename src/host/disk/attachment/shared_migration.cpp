@@ -24,8 +24,23 @@ Task<Status> DiskAttachment::hand_over_shared_disk() {
   });
 }
 
+// The entry has been announced, so a source that takes its stop claim after this test knows of it.
+Task<Status> DiskAttachment::check_shared_source() {
+  const bool is_running =
+      co_await context_.claims.is_shared_source_running(info_.id, plan_.predecessor);
+  if (is_running) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::busy,
+                       "token {} of --from has ended during the attach, or its host is stopping",
+                       format_client_token(plan_.predecessor));
+}
+
 Task<Status> DiskAttachment::record_shared_source() {
-  return update_shared_migrations([this](std::vector<SharedMigration>& migrations) {
+  if (position_.state == AttachmentState::shared) {
+    co_await context_.claims.acquire_stop_claim(stop_claim_, info_.id, token_);
+  }
+  co_return co_await update_shared_migrations([this](std::vector<SharedMigration>& migrations) {
     for (SharedMigration& migration : migrations) {
       if (migration.source.token == token_) {
         migration.source = get_holder();
