@@ -421,6 +421,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1151](K1151-merge-into-an-uncommitted-mapping.md): A merge moved the only copy into a client's uncommitted extent
 - [K946](K946-migration-leaves-a-stale-guest.md): A migration succeeds, and leaves a stale guest
 - [K947](K947-clean-stop-makes-a-successor-stale.md): A clean stop of the source made a successor stale
+- [K949](K949-move-makes-a-reader-stale.md): A move made the reader of a crashed host stale
 - [K950](K950-libvirtd-crash-or-restart.md): After a crash or restart of libvirtd, a restore is refused, or guests stay paused
 - [K951](K951-orderly-close-makes-a-client-stale.md): An orderly close made a client stale
 - [K952](K952-reader-cannot-attach-or-connect.md): One backing store under two disks cannot start, and a long snapshot name cannot be attached

@@ -17,6 +17,7 @@ from attachments import (
     get_states,
     get_token,
     open_refused_export,
+    remove_crash_log,
     run_on_host,
     run_refused,
 )
@@ -508,3 +509,21 @@ def test_disk_that_force_restores_does_not_replace_the_moved_one(cluster, source
     assert restored["name"] == f"vm.restored-{source}-{restored['id']}"
     verify_disk(host, restored["name"], old_content)
     verify_disk(host, "vm", content)
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_disk_of_a_crashed_reader_moves_only_after_its_detach_or_fence(cluster, is_revoked):
+    """K949."""
+    host = cluster.hosts[1]
+    export = attach_export(host, "vm", "--read-only")
+    run_qemu_io(host, "vm", "read 0 4k")  # A plain open commits the registry.
+    host.kill_process()
+    remove_crash_log(cluster, host)  # A fence can prevent its drain.
+    assert f"waits for the restart of {host.name}" in refuse_move(cluster)
+    if is_revoked:
+        cluster.run_cli("host", "fence", host.name)
+    else:
+        host.start_process()
+        connect_handle(host, export).shutdown()
+        run_on_host(host, "detach", get_token(export))
+    move_disk(cluster, 1)

@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/counters.h"
 #include "base/log.h"
+#include "host/disk/attachment/reader_key.h"
 #include "protocol/nbd_wire.h"
 
 namespace fencevol::nbd {
@@ -138,7 +139,7 @@ void ClientRegistry::suspend_crashed_attachments() {
     } else {
       attachment.state = ClientState::suspended;
       attachment.position.has_written = true;
-      if (!attachment.is_write_through) {
+      if (!attachment.is_write_through && attachment.position.state != AttachmentState::read_only) {
         undecided_attachments_.push_back(key);
       }
     }
@@ -685,6 +686,9 @@ std::vector<uint64_t> ClientRegistry::list_reserved_disks() const {
     }
   }
   for (const auto& [key, attachment] : attachments_) {
+    if (attachment.position.state == AttachmentState::read_only) {
+      disk_ids.insert(get_reader_key(attachment.position.disk_id));  // These keys are the largest.
+    }
     if (attachment.state == ClientState::suspended &&
         (!attachment.position.was_fenced || reserving_attachments_.contains(key))) {
       disk_ids.insert(get_attached_disk_key(attachment.position.disk_id));

@@ -1,5 +1,6 @@
 #include "host/disk/access/client_summary_store.h"
 
+#include "host/disk/attachment/reader_key.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -27,7 +28,9 @@ Task<Status> ClientSummaryStore::save_summary(ClientSummary summary,
   const HostIdentity identity = store_.get_volume().get_identity();
   ReservedDiskBlock reserved_disks;
   if (!reserved_disk_ids.empty() || was_stopped_at_upgrade(identity.host)) {
-    const bool reserves_all_disks = reserved_disk_ids.size() > ReservedDiskBlock::max_disk_count;
+    const bool reserves_all_disks =
+        reserved_disk_ids.size() > ReservedDiskBlock::max_disk_count &&
+        !is_reader_key(reserved_disk_ids[ReservedDiskBlock::max_disk_count]);
     reserved_disk_ids.resize(std::min(reserved_disk_ids.size(), ReservedDiskBlock::max_disk_count));
     reserved_disks = {identity.epoch, reserves_all_disks, std::move(reserved_disk_ids)};
   }

@@ -39,7 +39,7 @@ struct ReservedDiskBlock {
   bool has_key(uint64_t key) const { return std::ranges::count(disk_ids, key) != 0; }
 
   HostEpoch epoch{};                // Of the last write; may be zero if no disk is reserved.
-  bool reserves_all_disks = false;  // There are more than the listed max_disk_count.
+  bool reserves_all_disks = false;  // There are more than max_disk_count.
   std::vector<uint64_t> disk_ids;   // Or the keys of attachment_record.h.
 };
 

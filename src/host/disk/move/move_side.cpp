@@ -1,6 +1,7 @@
 #include "host/disk/move/move_side.h"
 
 #include "base/counters.h"
+#include "host/disk/attachment/reader_key.h"
 #include "host/disk/catalog/disk_name.h"
 #include "host/disk/layers/layer_lookup.h"
 #include "host/disk/move/change_tracker.h"
@@ -35,6 +36,23 @@ tl::unexpected<Error> make_waiting_client_error(const std::string& disk_name,
 bool may_resume_after_fence(const HostEntry& host) {
   return (host.state == HostState::fencing || host.state == HostState::fenced) &&
          !host.is_removed && host.revoked_epoch < host.get_last_started_epoch();
+}
+
+// Fails if `host` is another one, and has a reader of the disk that may resume.
+Task<Status> check_no_reader(ClientSummaryStore& summaries, Volume& volume, HostId host,
+                             const CatalogEntry& disk) {
+  if (host == volume.get_identity().host) {
+    co_return {};
+  }
+  const Result<ReservedDiskBlock> block = co_await summaries.read_valid_reservations(host, disk.id);
+  if (!block) {
+    co_return forward_error(block);
+  }
+  const HostEntry* entry = volume.get_view().find_host(host);
+  if (entry != nullptr && block->has_key(get_reader_key(disk.id))) {
+    co_return make_waiting_client_error(disk.name, entry->name);
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -76,6 +94,13 @@ Task<Status> MoveSide::open_source(std::string name, MoveRecord record) {
   const auto hosts = co_await context_.summaries.list_reserving_hosts(entry_.id);
   if (!hosts || !hosts->empty()) {
     co_return hosts ? make_waiting_client_error(name, hosts->front().name) : forward_error(hosts);
+  }
+  Task<Status> reader_check =
+      for_each_index(volume_.get_view().hosts.size(), scan_concurrency, [this](uint64_t index) {
+        return check_no_reader(context_.summaries, volume_, static_cast<HostId>(index), entry_);
+      });
+  if (Status status = co_await reader_check; !status) {
+    co_return status;
   }
   const Result<DiskHeader> header = co_await catalog_.read_header(entry_.id);
   if (!header) {
