@@ -329,3 +329,39 @@ def test_status_names_each_stale_attachment(two_pairs):
     assert get_values(metrics, "fencevol_host_stale_attachment") == [1]
     assert get_values(metrics, "fencevol_host_stale_attachment", f'"{token}"', '"stale-1"') == [1]
     wait_for_alert(cluster, "FencevolStaleAttachment", token=token, disk="stale-1")
+
+
+@pytest.mark.parametrize("reason", ["--migrated", "--saved"])
+@pytest.mark.parametrize("fault", ["crash", "fence"])
+def test_detach_of_a_named_disk_can_be_repeated(unstarted_cluster, fault, reason):
+    """K1451: the detach waits for the lock of the header, which the other host has used."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=[*FENCE_SETTINGS, "target_timeout=60s"])
+    (host, other_host), disk, kept = cluster.hosts, cluster.create_disk(), cluster.create_disk()
+    token = attach_disks(host, disk, kept)
+    run_qemu_io(host, f"/{token}/{disk}", "write -P 1 0 4k")
+    if reason == "--migrated":
+        next_token = attach_disks(other_host, "--from", token, disk)
+    run_qemu_io(other_host, disk, "read -P 1 0 4k")
+    for target in cluster.targets:
+        target.pause_process()
+    try:
+        run_refused(host, "detach", reason, "--timeout", "300ms", token, disk)
+        wait_until(lambda: get_states(host, token)[disk] == "stale", "the detach has begun")
+        host.kill_process() if fault == "crash" else host.pause_process()
+    finally:
+        for target in cluster.targets:
+            target.resume_process()
+    if fault == "crash":
+        host.start_process()
+    else:
+        cluster.wait_for_state(host, "fenced")
+        host.resume_process()
+        cluster.wait_for_state(host, "active")
+    assert "its detach has begun" in open_refused_export(host, f"/{token}/{disk}")
+    run_qemu_io(host, f"/{token}/{kept}", "write 0 4k")
+    run_on_host(host, "detach", reason, token, disk)
+    if reason == "--saved":
+        next_token = attach_disks(other_host, "--after", token, disk)
+    assert get_states(other_host, next_token) == {disk: "owner"}
+    run_qemu_io(other_host, f"/{next_token}/{disk}", "read -P 1 0 4k", "write 0 4k")

@@ -1,4 +1,4 @@
-"""K1451: an interrupted detach cannot always be repeated with its effect."""
+"""K1451: an interrupted detach of a shared disk cannot be repeated with its effect."""
 
 import nbd
 
@@ -10,10 +10,10 @@ from slow_clusters import LONG_TIMEOUTS
 
 
 @expect_bug("K1451")
-def test_detach_of_a_named_disk_can_be_repeated_after_a_crash(unstarted_cluster):
+def test_detach_of_a_shared_disk_can_be_repeated_after_a_crash(unstarted_cluster):
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1, settings=[*LONG_TIMEOUTS, "host.dirty_timeout=1h"])
-    host, disk = cluster.hosts[0], cluster.create_disk()
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
     token = attach_disks(host, disk)
     handle = connect_handle(host, f"/{token}/{disk}")
     handle.pwrite(b"\1" * BLOCK_SIZE, 0, nbd.CMD_FLAG_FUA)

@@ -44,6 +44,12 @@ Status validate_mode(const AttachRequest& request) {
   return {};
 }
 
+tl::unexpected<Error> make_ending_error(ClientToken token) {
+  return make_error(ErrorCode::stale,
+                    "token {} is stale: its detach has begun; repeat that command",
+                    format_client_token(token));
+}
+
 tl::unexpected<Error> make_cancellation_error() {
   return make_error(ErrorCode::connection_closed, "the command's connection has closed");
 }
@@ -152,15 +158,6 @@ Result<ClientToken> AttachmentService::create_token(const std::string& alias) {
   return token;
 }
 
-Status AttachmentService::check_not_ending(ClientToken token) const {
-  if (tokens_.at(token).is_ending()) {
-    return make_error(ErrorCode::stale,
-                      "token {} is stale: its detach has begun; repeat that command",
-                      format_client_token(token));
-  }
-  return {};
-}
-
 bool AttachmentService::has_attachment(const AttachmentKey& key) const {
   const auto token = tokens_.find(key.token);
   return token != tokens_.end() && token->second.disk_pairs.contains(key.disk_name);
@@ -189,8 +186,8 @@ Task<Result<AttachmentRoute>> AttachmentService::route_export(ExportName name) {
                          "token {0} has not attached disk '{1}'; run `fencevol attach --token {0}`",
                          format_client_token(*token), make_printable(key.disk_name));
   }
-  if (const Status status = check_not_ending(*token); !status) {
-    co_return forward_error(status);
+  if (tokens_.at(*token).is_disk_ending(key.disk_name)) {
+    co_return make_ending_error(*token);
   }
   const uint64_t min_start_time = tokens_.at(*token).min_start_time;
   suspend_token(*token);
@@ -408,8 +405,8 @@ Task<bool> AttachmentService::has_moved_disk(Routes routes, Predicate is_cancell
 // Every disk has its claim and meets its precondition before any header changes.
 Task<Status> AttachmentService::attach_disks(ClientToken token, AttachRequest request,
                                              Predicate is_cancelled) {
-  Status status = check_not_ending(token).and_then(
-      [&] { return validate_disk_names(token, request.disk_names); });
+  Status status = tokens_.at(token).is_ending() ? make_ending_error(token)
+                                                : validate_disk_names(token, request.disk_names);
   Routes routes;
   for (const std::string& name : request.disk_names) {
     routes.push_back({.key = {token, name}});
@@ -448,6 +445,7 @@ Task<Status> AttachmentService::attach_disks(ClientToken token, AttachRequest re
   for (const AttachmentRoute& route : routes) {
     route.pair->get_attachments().confirm_attach(route.key);
     tokens_.at(token).disk_pairs[route.key.disk_name] = route.pair->get_index();
+    tokens_.at(token).set_disk_ending(route.key.disk_name, false);  // Release 0.3.0 leaves a mark.
   }
   unconfirmed_tokens_.erase(token);
   save_tokens();
@@ -483,8 +481,13 @@ Task<Status> AttachmentService::detach_disks(ClientToken token, std::vector<std:
       keys.push_back({token, disk_name});
     }
   }
-  if (disk_names.empty() && reason != DetachReason::ended) {
-    tokens_.at(token).mark_ending();
+  if (reason != DetachReason::ended) {
+    if (disk_names.empty()) {
+      tokens_.at(token).mark_ending();
+    }
+    for (const std::string& name : disk_names) {
+      tokens_.at(token).set_disk_ending(name, true);
+    }
     save_tokens();
   }
   // After a crash, a listed disk without a record would revoke the token's remaining disks.
@@ -534,10 +537,12 @@ Task<Status> AttachmentService::detach_disk(AttachmentKey key, DetachReason reas
   }
   Status status = co_await wait_for_attachment(route);
   if (status) {
-    status = co_await route.pair->get_attachments().detach_disk(key, mode, token.is_ending());
+    status = co_await route.pair->get_attachments().detach_disk(
+        key, mode, token.is_disk_ending(key.disk_name));
   }
   co_return status.map([&] {
     token.disk_pairs.erase(key.disk_name);
+    token.set_disk_ending(key.disk_name, false);
     if (mode == DetachMode::saved) {
       token.detached_disk_names.push_back(key.disk_name);
     }

@@ -98,7 +98,6 @@ class AttachmentService {
 
   Result<ClientToken> find_token(const std::string& client) const;
   Result<ClientToken> create_token(const std::string& alias);
-  Status check_not_ending(ClientToken token) const;
   TokenStatus get_token_status(ClientToken token) const;
   std::string get_path() const { return context_.node.runtime_directory + "/tokens"; }
   void save_tokens();

@@ -49,8 +49,11 @@ void AttachmentTable::on_epoch_start(DiskManager& disks) {
 void AttachmentTable::suspend_after_fence(
     const std::map<const DiskHandle*, std::string_view>& obstacles) {
   for (const auto& [key, entry] : entries_) {
-    if (!entry->is_confirmed || !entry->attachment || records_.at(key).state != ClientState::open ||
-        entry->attachment->get_position().state == AttachmentState::stale) {
+    if (!entry->is_confirmed || !entry->attachment || records_.at(key).state != ClientState::open) {
+      continue;
+    }
+    const bool is_stale = entry->attachment->get_position().state == AttachmentState::stale;
+    if (is_stale && !entry->is_token_ending) {
       continue;
     }
     SavedAttachment& record = records_.at(key);
@@ -65,7 +68,14 @@ void AttachmentTable::suspend_after_fence(
         obstacle = "its connection was opening or closing";
       }
     }
-    save_record(*entry, ClientState::suspended);
+    if (is_stale) {
+      // As after a crash, the header decides whether its detach must be repeated.
+      record.state = ClientState::suspended;
+      record.position.has_written = true;
+      committer_.schedule_commit();
+    } else {
+      save_record(*entry, ClientState::suspended);
+    }
     record.position.was_fenced = true;
     if (!obstacle.empty()) {
       record.mark_stale(fmt::format("its host was fenced while {}", obstacle));

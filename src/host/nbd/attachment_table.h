@@ -53,7 +53,7 @@ class AttachmentTable {
   Task<Status> commit_attach(AttachmentKey key);
   Task<Status> undo_attach(AttachmentKey key);
   Task<Status> hand_over_disk(AttachmentKey key);
-  // A stale attachment needs no epoch. See SavedToken::is_ending().
+  // A stale attachment needs no epoch. See SavedToken::is_disk_ending().
   Task<Status> detach_disk(AttachmentKey key, DetachMode mode, bool is_token_ending);
   // Fails if the committed attach has been lost since, or the host is stopping.
   Status check_attach(const AttachmentKey& key) const;

@@ -68,6 +68,18 @@ struct SavedToken {
   // crash, the token admits no client. Its disks resume only for the repetition of that detach.
   void mark_ending() { min_start_time = UINT64_MAX; }
   bool is_ending() const { return min_start_time == UINT64_MAX; }
+  // The same for a detach that names the disk. The mark is an entry of `detached_disk_names` that
+  // is no disk name, which release 0.3.0 ignores.
+  void set_disk_ending(const std::string& disk_name, bool is_ending) {
+    std::erase(detached_disk_names, '\0' + disk_name);
+    if (is_ending) {
+      detached_disk_names.push_back('\0' + disk_name);
+    }
+  }
+  // Also true if the token is ending.
+  bool is_disk_ending(const std::string& disk_name) const {
+    return is_ending() || std::ranges::count(detached_disk_names, '\0' + disk_name) != 0;
+  }
 
   std::string alias;
   // Exceeds the ProcessIdentity::start_time of every process that is older than the token.

@@ -51,6 +51,9 @@ bool AttachmentService::try_decide_resumption(ClientToken token) {
     }
     AttachmentTable& table = router_.get_pair(pair).get_attachments();
     attachments.emplace_back(key, &table);
+    if (saved->second.is_disk_ending(disk_name)) {
+      continue;  // It admits no client, and is stale if its header shows the detach.
+    }
     const Resumption resumption = table.get_resumption(key);
     // A move has two records, of which one fails. A detach removes the record before the name.
     const bool is_changing =
