@@ -526,6 +526,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1021](K1021-slow-target-beside-a-busy-peer.md): The scenario `target-slow` can wait for an exclusion that no rule promises
 - [K1219](K1219-stopped-clock.md): A host whose clock has stopped serves outdated cached reads (open)
 - [K1242](K1242-broken-connection-or-late-restore.md): A broken connection of a shared disk, or a late restore, is refused (open)
+- [K1236](K1236-full-runtime-directory.md): One full runtime directory made every later crash fatal
 - [K1246](K1246-checkers-excuse-errors.md): The checkers excuse errors without their cause
 - [K1226](K1226-torn-copy-of-a-shared-disk.md): A copy of a shared disk is of no single instant
 - [K1247](K1247-unexplained-failure-of-the-long-run.md): `test_long_run[operator_actions-4]` failed twice (open)

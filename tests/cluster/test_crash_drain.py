@@ -19,6 +19,7 @@ from clients import QemuClient, connect_handle, open_disk, run_qemu_io
 from harness import FENCEVOL, KIB, MIB, Node, wait_until
 from library import Disk
 from network import Network
+from test_monitoring import fetch_metrics, get_values
 
 DATA = b"\1" * 4096
 # Only a test's own request makes another host wait for the crashed one.
@@ -468,3 +469,35 @@ def test_disk_of_a_crashed_host_moves_only_after_host_fence(unstarted_cluster, i
     else:
         host.start_process()
         assert read_block(host, export) == DATA
+
+
+@pytest.mark.parametrize("last_request", ["unlogged_write", "flush", "logged_write"])
+def test_log_resumes_after_a_write_that_did_not_fit(cluster, last_request):
+    """K1236. A directory takes the name of the log's first chunk."""
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    obstacle = cluster.get_runtime_directory(host) / "crash-log.0"
+    host.stop_process()
+    obstacle.unlink(missing_ok=True)
+    (obstacle / "entry").mkdir(parents=True)
+    host.start_process()
+    export, handle = attach_and_write(host, disk)
+    handle.flush()
+    handle.pwrite(b"\2" * len(DATA), 0)
+    shutil.rmtree(obstacle)
+    if last_request != "unlogged_write":
+        handle.flush()
+        wait_until(
+            lambda: read_log_counter(host, "resumed") == read_log_counter(host, "suspended"),
+            "the log has resumed",
+        )
+    if last_request == "logged_write":
+        handle.pwrite(b"\3" * len(DATA), 0)
+    crash_and_restart(host)
+    if last_request == "unlogged_write":
+        assert "may have lost writes" in open_refused_export(host, export)
+    else:
+        assert read_block(host, export)[0] == (3 if last_request == "logged_write" else 2)
+
+
+def read_log_counter(host, name):
+    return get_values(fetch_metrics(host), "fencevol_code_path_total", f'"crash_log.{name}"')

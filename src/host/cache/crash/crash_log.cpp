@@ -50,20 +50,26 @@ CrashLog::CrashLog(const NodeContext& context, HostIdentity identity, size_t sha
   versions_ = std::move(*versions);
   get_head(*head_) = {.magic = crash_log::head_magic,
                       .file_id = head_->id,
-                      .log_id = context.loop.get_random(),
                       .cluster_id = context.cluster.cluster_id,
                       .identity = identity,
                       .shard_count = shard_count};
   crash_log::get_trailer(*head_).has_runtime_versions = 1;
+  start_log();
+}
+
+void CrashLog::start_log() {
+  crash_log::Head& head = get_head(*head_);
+  head.log_id = context_.loop.get_random();
+  head.checksum_sum = head.next_checksum_sum = 0;
   RuntimeVersions& current = versions_->get_versions();
-  store_in_order(current.log_id, get_head(*head_).log_id);
+  store_in_order(current.log_id, head.log_id);
   current.checksum_sum = current.next_checksum_sum = 0;
-  store_in_order(get_head(*head_).state, State::inactive);
+  store_in_order(head.state, is_active_ ? State::active : State::inactive);
 }
 
 void CrashLog::activate() {
-  if (head_) {
-    is_active_ = true;
+  is_active_ = head_.has_value();
+  if (head_ && !is_suspended_) {
     store_in_order(get_head(*head_).state, State::active);
   }
 }
@@ -87,6 +93,35 @@ void CrashLog::abandon_log(const Error& error) {
   discard();
 }
 
+// I8: it precedes the acknowledgment of the write that has no slot.
+void CrashLog::suspend_log(const Error& error) {
+  increment_counter<"crash_log.suspended">();
+  if (!std::exchange(was_ever_suspended_, true)) {
+    context_.events.record_event(
+        "crash_log_abandoned", context_.node.name,
+        fmt::format("while it has uncommitted writes that do not fit into its runtime directory, a "
+                    "crash of this host makes its attachments stale: {}",
+                    error.message));
+  }
+  store_in_order(get_head(*head_).state, State::invalid);
+  store_in_order(versions_->get_versions().log_id, 0);
+  const auto chunk_count = static_cast<uint32_t>(chunks_.size());
+  chunks_.clear();
+  crash_log::remove_chunks(context_, 0, chunk_count + 1);
+  store_in_order(get_head(*head_).chunk_count, 0);
+  first_free_chunk_ = 0;
+  is_suspended_ = true;
+  may_resume_ = false;
+}
+
+void CrashLog::resume_log_if_empty() {
+  if (head_ && is_suspended_ && may_resume_ && entry_count_ == 0) {
+    increment_counter<"crash_log.resumed">();
+    is_suspended_ = false;
+    start_log();
+  }
+}
+
 void CrashLog::record_session(ShardId shard, ShardEpoch epoch, std::string_view address) {
   if (!head_) {
     return;
@@ -101,6 +136,8 @@ void CrashLog::record_session(ShardId shard, ShardEpoch epoch, std::string_view 
 }
 
 void CrashLog::release_idle_chunks() {
+  may_resume_ = true;
+  resume_log_if_empty();
   for (Chunk& chunk : chunks_) {
     chunk.idle_tick_count += chunk.free_slots.size() == chunk.mapping.get_slot_count() ? 1 : 0;
   }
@@ -163,8 +200,12 @@ CrashLog::SlotId CrashLog::publish_entry(ShardId shard, crash_log::Entry entry, 
   while (first_free_chunk_ < chunks_.size() && chunks_[first_free_chunk_].free_slots.empty()) {
     ++first_free_chunk_;
   }
-  if (!head_ || (first_free_chunk_ == chunks_.size() && !add_chunk())) {
+  if (!head_) {
     return 0;
+  }
+  ++entry_count_;
+  if (is_suspended_ || (first_free_chunk_ == chunks_.size() && !add_chunk())) {
+    return unstored_slot;
   }
   Chunk& chunk = chunks_[first_free_chunk_];
   const uint32_t slot = chunk.free_slots.back();
@@ -183,6 +224,11 @@ CrashLog::SlotId CrashLog::publish_entry(ShardId shard, crash_log::Entry entry, 
 
 void CrashLog::free_slot(SlotId slot) {
   if (slot == 0 || !head_) {
+    return;
+  }
+  --entry_count_;
+  if (is_suspended_) {
+    resume_log_if_empty();
     return;
   }
   const uint32_t chunk_index = (slot - 1) / max_chunk_slot_count;
@@ -210,7 +256,7 @@ bool CrashLog::add_chunk() {
   crash_log::remove_chunks(context_, index, index + 1);  // That of a log whose head was lost.
   Result<crash_log::Chunk> mapping = crash_log::Chunk::map_chunk(context_, index);
   if (!mapping) {
-    abandon_log(mapping.error());
+    suspend_log(mapping.error());
     return false;
   }
   mapping->get_tag() = mapping->compute_tag(get_head(*head_));

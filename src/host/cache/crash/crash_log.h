@@ -13,7 +13,8 @@
 
 namespace fencevol {
 
-// If the runtime directory has no space, the log is discarded, and later calls have no effect.
+// If the runtime directory has no space for an entry, the log is suspended: it is invalid, and only
+// counts its entries, until none is left.
 class CrashLog {
  public:
   // Replaces the log of an earlier epoch.
@@ -25,7 +26,8 @@ class CrashLog {
   void discard();
   // Precedes the session's reclaim.
   void record_session(ShardId shard, ShardEpoch epoch, std::string_view address);
-  // Returns the memory of chunks that are no longer needed. Call it periodically.
+  // Returns the memory of chunks that are no longer needed, and permits the end of a
+  // suspension. Call it periodically.
   void release_idle_chunks();
 
   // Copies a data block or a journal block that has just been modified.
@@ -45,6 +47,7 @@ class CrashLog {
  private:
   // One more than the chunk's index times max_chunk_slot_count, plus the slot's. Zero is none.
   using SlotId = uint32_t;
+  static constexpr SlotId unstored_slot = UINT32_MAX;  // Of an entry of a suspended log.
 
   struct Chunk {
     crash_log::Chunk mapping;
@@ -65,6 +68,10 @@ class CrashLog {
   void store_serial(crash_log::Entry& entry, uint64_t serial);
   bool add_chunk();
   void abandon_log(const Error& error);
+  void suspend_log(const Error& error);
+  void resume_log_if_empty();
+  // Makes the log valid. Requires that it has no entry and no chunk.
+  void start_log();
   crash_log::ShardRecord& get_shard_record(ShardId shard) const {
     return crash_log::get_shard_record(*head_, to_integer(shard));
   }
@@ -73,6 +80,10 @@ class CrashLog {
   std::optional<crash_log::MappedFile> head_;  // Empty once the log is discarded.
   std::optional<MappedVersions> versions_;     // Present with `head_`.
   bool is_active_ = false;
+  bool is_suspended_ = false;
+  bool may_resume_ = false;  // It limits the attempts to add a chunk to one for each period.
+  bool was_ever_suspended_ = false;
+  size_t entry_count_ = 0;
   uint64_t last_serial_ = 0;
   std::vector<Chunk> chunks_;
   uint32_t first_free_chunk_ = 0;                    // The chunks before it are full.
