@@ -7,4 +7,15 @@
 - **Narrower rules,** compared by reasoning. Refusing only processes with the stale one's parent and program also refuses each client that its supervisor restarts, and misses a proxy on another host.
   Refusing unknown programs only on a disk that has had a displaced writer makes every failover of such a program need an operator. A proxy has a second socket or pipe, but so do most programs,
   and the unprivileged host cannot read another user's descriptors. Comparing the first write with the old client's last one misses a client that was idle.
-- **Test.** An expected failure in `tests/known_bugs/test_unrecognized_clients.py`.
+- **Fix, for QEMU.** The host [recognizes its requests](../relayed-qemu.md) behind any proxy, and refuses its writes through a plain name from the start.
+- **Tests.** `test_qemu_behind_an_unknown_proxy_writes_only_with_a_token`, `test_unknown_program_that_reuses_a_cookie_counts_as_a_proxy`, and for libnbd an expected failure in `tests/known_bugs/test_unrecognized_clients.py`.
+
+## The two histories that remain
+
+In both, client A writes through a plain name, the host crashes, and client B writes elsewhere and disconnects. A new process then connects, negotiates as libnbd does, and writes.
+
+1. That process is a new program, which the operator has started. Its write must succeed.
+2. It is a new child of a proxy, or A on a host of another name. Its write must fail.
+
+The host has only the peer's process and the bytes, and both are new in either history. Refusing both means that a disk which has ever had a displaced writer takes no plain write again, because no time bounds A's return.
+The first history is the manual's recovery from a crash, so that is the end of plain names rather than a refusal.
