@@ -215,3 +215,14 @@ def test_successor_outlasts_a_stop_that_cannot_list_its_predecessor(unstarted_cl
     host.start_process()
     run_on_host(host, "detach", "--migrated", token)
     assert get_states(other_host, successor) == dict.fromkeys(disks, "owner")
+
+
+def test_source_of_a_shared_disk_has_one_successor(shared_cluster):
+    """K1491: the first successor is that of a failed migration."""
+    disk, old, outdated = start_migration(shared_cluster, is_shared=True)
+    host, outdated_host, other_host = shared_cluster.hosts
+    assert get_token(outdated) in run_refused(other_host, "attach", "--from", get_token(old), disk)
+    run_on_host(outdated_host, "detach", get_token(outdated))
+    new = attach_successor(other_host, old)
+    run_on_host(host, "detach", "--migrated", get_token(old))
+    run_qemu_io(other_host, new, "write 0 4k")

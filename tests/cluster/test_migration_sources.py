@@ -114,7 +114,7 @@ def test_broken_connection_of_a_shared_source_hands_nothing_over(cluster):
 def test_migrations_of_a_shared_disk_are_limited_to_live_ones(cluster):
     (host, other_host), (disk, _, old) = cluster.hosts, create_source(cluster, True)
     for _ in range(MAX_SHARED_MIGRATION_COUNT):
-        attach_disks(other_host, "--from", old, disk)
+        attach_disks(other_host, "--from", attach_disks(host, disk), disk)
     assert "without a handover" in run_refused(host, "attach", "--from", old, disk)
     other_host.kill_process()
     run_on_host(host, "handover", attach_disks(host, "--from", old, disk))

@@ -98,6 +98,14 @@ Task<Status> inspect_shared_migrations(AttachmentClaims& claims, AttachPlan& pla
     if (!liveness) {
       co_return forward_error(liveness);
     }
+    // The source's `detach --migrated` does not say which destination has its memory.
+    if (*liveness != Liveness::dead && migration.source.token == plan.predecessor) {
+      co_return make_error(ErrorCode::busy,
+                           "the disk is in use: token {} of --from has the successor {}. Stop that "
+                           "client and run `fencevol detach` on its host, or `fencevol host fence`",
+                           format_client_token(plan.predecessor),
+                           format_client_token(migration.successor.token));
+    }
     if (*liveness != Liveness::dead) {
       plan.live_migrations.push_back(migration);
     }

@@ -20,7 +20,18 @@ Task<Status> DiskAttachment::grant_shared_writes() {
 // Requires that the source's writes are committed.
 Task<Status> DiskAttachment::hand_over_shared_disk() {
   return update_shared_migrations([this](std::vector<SharedMigration>& migrations) {
-    std::erase_if(migrations, [this](const auto& entry) { return entry.source.token == token_; });
+    // Release 0.3.0 admits several successors. The earlier ones are those of failed migrations.
+    bool is_handed_over = false;
+    for (size_t index = migrations.size(); index-- > 0;) {
+      if (migrations[index].source.token != token_) {
+        continue;
+      }
+      if (std::exchange(is_handed_over, true)) {
+        migrations[index].source = {};
+      } else {
+        migrations.erase(migrations.begin() + static_cast<ptrdiff_t>(index));
+      }
+    }
   });
 }
 
