@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -14,6 +15,7 @@ from attachments import (
 from clients import QemuClient, connect_handle, open_disk, run_qemu_io
 from harness import FENCEVOL, run_command, wait_until
 from store_files import stop_second_target
+from test_client_state import attach_disk
 from test_hidden_clients import start_socat, start_storage_daemon
 from test_second_starts import INCOMING, Vm
 
@@ -337,3 +339,19 @@ def test_close_by_the_library_keeps_a_shared_attachment(host, shared_disk):
     for bit_index in (0, 1):
         run_command(FENCEVOL, "bit", "set", "--socket", host.socket_path, export, bit_index)
     run_qemu_io(host, export, "read -P 3 0 1")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_idle_vm_keeps_its_attachment_after_a_restart_of_its_host(cluster, signal_number):
+    """K1490: QEMU reconnects only at its next request."""
+    host, disk = cluster.hosts[0], cluster.create_disk()
+    attach_disks(host, "--alias", "vm", disk)
+    with Vm(host, f"/vm/{disk}") as vm, Vm(host, cluster.create_disk()) as second_vm:
+        assert vm.run_request("write -f -P 1 0 4k")
+        host.restart_process(signal_number)
+        with pytest.raises(AssertionError, match="Denied by server"):
+            attach_disk(second_vm, host, f"/vm/{disk}", "second")
+        host.wait_for_log("still runs")
+        assert vm.run_request("read -P 1 0 4k")
+        vm.kill_process()
+        attach_disk(second_vm, host, f"/vm/{disk}", "second")

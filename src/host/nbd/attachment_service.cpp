@@ -1,5 +1,6 @@
 #include "host/nbd/attachment_service.h"
 
+#include "base/counters.h"
 #include "base/log.h"
 #include "host/disk/catalog/disk_name.h"
 #include "host/nbd/message_text.h"
@@ -199,6 +200,29 @@ Task<Result<AttachmentRoute>> AttachmentService::route_export(ExportName name) {
     route->min_start_time = min_start_time;
   }
   co_return route;
+}
+
+// P7: after a restart of this host, an idle VM has no connection that would exclude another one.
+Status AttachmentService::admit_vm(const AttachmentKey& key, const ProcessIdentity& process) {
+  if (!has_attachment(key)) {
+    return {};  // It has just been detached, so its requests fail.
+  }
+  SavedToken& token = tokens_.at(key.token);
+  const std::optional<ProcessIdentity> previous = token.find_vm(key.disk_name);
+  if (previous == process) {
+    return {};
+  }
+  if (previous && context_.runtime.is_process_alive(*previous) &&
+      !context_.runtime.is_process_killed(*previous)) {
+    increment_counter<"attachment.second_vm_refused">();
+    return make_error(ErrorCode::busy,
+                      "token {} is in use: the VM with pid {} has opened disk '{}' with it, and "
+                      "still runs. Each client needs its own token from `fencevol attach`",
+                      format_client_token(key.token), previous->pid, key.disk_name);
+  }
+  token.set_vm(key.disk_name, process);
+  save_tokens();
+  return {};
 }
 
 Task<Result<AttachmentRoute>> AttachmentService::route_attachment(AttachmentKey key) {
@@ -445,7 +469,7 @@ Task<Status> AttachmentService::attach_disks(ClientToken token, AttachRequest re
   for (const AttachmentRoute& route : routes) {
     route.pair->get_attachments().confirm_attach(route.key);
     tokens_.at(token).disk_pairs[route.key.disk_name] = route.pair->get_index();
-    tokens_.at(token).set_disk_ending(route.key.disk_name, false);  // Release 0.3.0 leaves a mark.
+    tokens_.at(token).remove_disk_marks(route.key.disk_name);  // Release 0.3.0 leaves them.
   }
   unconfirmed_tokens_.erase(token);
   save_tokens();
@@ -486,7 +510,7 @@ Task<Status> AttachmentService::detach_disks(ClientToken token, std::vector<std:
       tokens_.at(token).mark_ending();
     }
     for (const std::string& name : disk_names) {
-      tokens_.at(token).set_disk_ending(name, true);
+      tokens_.at(token).mark_disk_ending(name);
     }
     save_tokens();
   }
@@ -542,7 +566,7 @@ Task<Status> AttachmentService::detach_disk(AttachmentKey key, DetachReason reas
   }
   co_return status.map([&] {
     token.disk_pairs.erase(key.disk_name);
-    token.set_disk_ending(key.disk_name, false);
+    token.remove_disk_marks(key.disk_name);
     if (mode == DetachMode::saved) {
       token.detached_disk_names.push_back(key.disk_name);
     }

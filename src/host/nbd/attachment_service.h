@@ -32,6 +32,8 @@ class AttachmentService {
   bool has_attachment(const AttachmentKey& key) const;
   // Requires that `name` has a client.
   Task<Result<AttachmentRoute>> route_export(ExportName name);
+  // For a VM that has opened a writable attachment. Fails while an earlier VM of it still runs.
+  Status admit_vm(const AttachmentKey& key, const ProcessIdentity& process);
   // The requests of one token run one at a time. An attach undoes itself once `is_cancelled`
   // returns true; any other request that has started runs to its end.
   void start_request(AttachmentRequest request, std::function<bool()> is_cancelled,

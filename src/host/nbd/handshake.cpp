@@ -507,8 +507,15 @@ Task<Status> Handshake::open_disk(DiskManager& disks) {
   }
   if (option_->token) {
     const AttachmentKey key{*option_->token, name};
-    co_return co_await session_.open_attachment(option_->pair->get_attachments(), key,
-                                                option_->min_start_time);
+    Status status = co_await session_.open_attachment(option_->pair->get_attachments(), key,
+                                                      option_->min_start_time);
+    if (status && classify_client(session_.get_arguments()).is_vm &&
+        session_.get_attachment()->get_position().state != AttachmentState::read_only) {
+      if (status = attachments_.admit_vm(key, session_.get_client()); !status) {
+        co_await session_.close_disk(CloseReason::disconnect);
+      }
+    }
+    co_return status;
   }
   co_return co_await session_.open_disk(disks, std::move(name), has_application_commands_,
                                         &router_);

@@ -129,7 +129,57 @@ Result<Snapshot> read_file(Runtime& runtime, const std::string& path) {
   });
 }
 
+// Each mark of the disk starts with it. No disk name has a null character.
+std::string get_mark_prefix(const std::string& disk_name) {
+  return disk_name + '\0';
+}
+
+std::string get_ending_mark(const std::string& disk_name) {
+  return get_mark_prefix(disk_name) + 'E';
+}
+
+// An encoded ProcessIdentity follows it.
+std::string get_vm_mark_prefix(const std::string& disk_name) {
+  return get_mark_prefix(disk_name) + 'V';
+}
+
+void remove_marks(std::vector<std::string>& entries, const std::string& prefix) {
+  std::erase_if(entries, [&](const std::string& entry) { return entry.starts_with(prefix); });
+}
+
 }  // namespace
+
+void SavedToken::mark_disk_ending(const std::string& disk_name) {
+  if (!is_disk_ending(disk_name)) {
+    detached_disk_names.push_back(get_ending_mark(disk_name));
+  }
+}
+
+bool SavedToken::is_disk_ending(const std::string& disk_name) const {
+  return is_ending() || std::ranges::count(detached_disk_names, get_ending_mark(disk_name)) != 0;
+}
+
+std::optional<ProcessIdentity> SavedToken::find_vm(const std::string& disk_name) const {
+  const std::string prefix = get_vm_mark_prefix(disk_name);
+  for (const std::string& entry : detached_disk_names) {
+    if (entry.starts_with(prefix)) {
+      const Bytes bytes(entry.begin() + std::ssize(prefix), entry.end());
+      return decode<ProcessIdentity>(bytes);
+    }
+  }
+  return std::nullopt;
+}
+
+void SavedToken::set_vm(const std::string& disk_name, const ProcessIdentity& process) {
+  const std::string prefix = get_vm_mark_prefix(disk_name);
+  const Bytes bytes = encode(process);
+  remove_marks(detached_disk_names, prefix);
+  detached_disk_names.push_back(prefix + std::string(bytes.begin(), bytes.end()));
+}
+
+void SavedToken::remove_disk_marks(const std::string& disk_name) {
+  remove_marks(detached_disk_names, get_mark_prefix(disk_name));
+}
 
 Result<RegistrySnapshot> read_registry_file(Runtime& runtime, const std::string& path) {
   return read_file<RegistrySnapshot>(runtime, path);

@@ -68,24 +68,23 @@ struct SavedToken {
   // crash, the token admits no client. Its disks resume only for the repetition of that detach.
   void mark_ending() { min_start_time = UINT64_MAX; }
   bool is_ending() const { return min_start_time == UINT64_MAX; }
-  // The same for a detach that names the disk. The mark is an entry of `detached_disk_names` that
-  // is no disk name, which release 0.3.0 ignores.
-  void set_disk_ending(const std::string& disk_name, bool is_ending) {
-    std::erase(detached_disk_names, '\0' + disk_name);
-    if (is_ending) {
-      detached_disk_names.push_back('\0' + disk_name);
-    }
-  }
+  // The same for a detach that names the disk.
+  void mark_disk_ending(const std::string& disk_name);
   // Also true if the token is ending.
-  bool is_disk_ending(const std::string& disk_name) const {
-    return is_ending() || std::ranges::count(detached_disk_names, '\0' + disk_name) != 0;
-  }
+  bool is_disk_ending(const std::string& disk_name) const;
+  // The last VM that has opened the disk's attachment.
+  std::optional<ProcessIdentity> find_vm(const std::string& disk_name) const;
+  void set_vm(const std::string& disk_name, const ProcessIdentity& process);
+  // Undoes mark_disk_ending() and set_vm().
+  void remove_disk_marks(const std::string& disk_name);
 
   std::string alias;
   // Exceeds the ProcessIdentity::start_time of every process that is older than the token.
   uint64_t min_start_time = 0;
-  std::map<std::string, PairIndex> disk_pairs;   // By the name of each attached disk.
-  std::vector<std::string> detached_disk_names;  // Those that may have it in their RestorePoint.
+  std::map<std::string, PairIndex> disk_pairs;  // By the name of each attached disk.
+  // Those that may have it in their RestorePoint. The marks of attached disks are further entries,
+  // which are no disk names, so that release 0.3.0 ignores them.
+  std::vector<std::string> detached_disk_names;
   // The destination of each move that may have committed. Both pairs have a record of the
   // attachment.
   std::map<std::string, PairIndex> move_destinations;
