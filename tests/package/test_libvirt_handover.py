@@ -55,6 +55,38 @@ def test_destination_writes_nothing_until_its_source_is_released(cluster, daemon
     wait_for_writes(second)
 
 
+def is_watching_events(daemon):
+    """Returns whether resume-guests has recorded the stop of one of these probe domains."""
+    event_path = daemon.directory / ".cache/libvirt/fencevol/stop-events/probe"
+    event_path.parent.mkdir(exist_ok=True)
+    event_path.touch()
+    xml_path = daemon.directory / "probe.xml"
+    xml_path.write_text(
+        "<domain type='qemu'><name>probe</name><memory>16384</memory>"
+        "<os><type>hvm</type></os></domain>"
+    )
+    daemon.run_virsh("define", xml_path)
+    daemon.run_virsh("start", "probe", "--paused")
+    daemon.run_virsh("destroy", "probe")
+    daemon.run_virsh("undefine", "probe")
+    return "Stopped" in event_path.read_text()
+
+
+def test_migration_survives_the_loss_of_the_sources_log(cluster, daemons, domain):
+    """K1492."""
+    create_boot_disk(cluster)
+    first, second = daemons
+    start_domain(first, domain)
+    wait_until(lambda: is_watching_events(first), "resume-guests has subscribed")
+    log_path = next(first.directory.rglob(f"{NAME}.log"))
+    log_path.unlink()
+    log_path.symlink_to("/dev/null")
+    first.run_virsh(*second.make_migration_arguments(NAME))
+    wait_until(lambda: list_states(second) != ["successor"], "the source is released")
+    assert list_states(second) == ["owner"]
+    wait_for_writes(second)
+
+
 def test_migration_survives_a_crash_of_the_destinations_host(cluster, daemons, domain):
     """K946."""
     create_boot_disk(cluster)
@@ -162,6 +194,20 @@ class HookCaller:
         token_path = self.home_directory / f".cache/libvirt/fencevol/{self.uuid}.json"
         [token] = json.loads(token_path.read_text()).values()
         return token
+
+
+def test_release_ignores_a_reason_from_before_its_run(cluster, prefix, tmp_path):
+    """K1492: the log has been full since the end of the previous run."""
+    host = cluster.hosts[0]
+    cluster.run_cli("disk", "create", NAME, "--size", "1M")
+    caller = HookCaller(prefix, host, tmp_path)
+    log_path = tmp_path / f".cache/libvirt/qemu/log/{NAME}.log"
+    log_path.parent.mkdir(parents=True)
+    log_path.write_text("2027-01-01 12:00:00.000+0000: shutting down, reason=migrated\n")
+    caller.run_hook("prepare")
+    successor = attach_disks(cluster.hosts[1], "--from", caller.get_token(), NAME)
+    caller.run_hook("release")
+    assert get_states(cluster.hosts[1], successor) == {NAME: "stale"}
 
 
 @pytest.mark.parametrize("source", ["argument", "log", "rotated_log", "log_of_an_earlier_run"])
