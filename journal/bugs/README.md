@@ -549,6 +549,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1491](K1491-two-successors-of-a-shared-source.md): The destination of a failed migration got a shared disk
 - [K1490](K1490-second-vm-takes-an-idle-attachment.md): A second VM wrote through the alias of an idle one
 - [K1492](K1492-log-lacks-the-end-of-a-run.md): A migration left a stale VM if the domain's log lacked its end
+- [K1493](K1493-lost-reply-leaks-an-alias.md): A lost reply to the hook's attach blocked every later start
 - [K1451](K1451-interrupted-detach.md): Some interrupted detaches cannot be repeated (open)
 - [K1452](K1452-former-runtime-directory.md): A former runtime directory counts as current
 - [K1460](K1460-steady-load-hides-a-slow-link.md): A steady load hides a slow link

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import subprocess
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -194,6 +195,27 @@ class HookCaller:
         token_path = self.home_directory / f".cache/libvirt/fencevol/{self.uuid}.json"
         [token] = json.loads(token_path.read_text()).values()
         return token
+
+
+@pytest.mark.parametrize("is_alias_in_use", [False, True])
+def test_release_detaches_only_its_own_token_after_a_lost_reply(
+    cluster, prefix, tmp_path, is_alias_in_use
+):
+    """K1493: the hook's `fencevol` discards the reply to each attach."""
+    host, lossy_prefix = cluster.hosts[0], tmp_path / "usr"
+    cluster.run_cli("disk", "create", NAME, "--size", "1M")
+    shutil.copytree(prefix / "libexec", lossy_prefix / "libexec")
+    program_path = lossy_prefix / "bin/fencevol"
+    program_path.parent.mkdir()
+    program_path.write_text(f'#!/bin/sh\n{prefix}/bin/fencevol "$@" && [ "$1" != attach ]\n')
+    program_path.chmod(0o755)
+    if is_alias_in_use:
+        attach_disks(host, "--alias", NAME, NAME)
+    caller = HookCaller(lossy_prefix, host, tmp_path)
+    with pytest.raises(subprocess.CalledProcessError):
+        caller.run_hook("prepare")
+    caller.run_hook("release")
+    assert (NAME in run_on_host(host, "attachments")) == is_alias_in_use
 
 
 def test_release_ignores_a_reason_from_before_its_run(cluster, prefix, tmp_path):
