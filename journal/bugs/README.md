@@ -575,3 +575,6 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1480](K1480-steady-load-delays-failover.md): A steady load tripled the time to a failover
 - [K970](K970-bad-sector-in-a-torn-batch.md): After a power cut, a bad sector in a torn batch stops a redundant pair (open)
 - [K1481](K1481-pending-write-displaces-a-reader.md): A pending first write displaced a later read-only attachment
+- [K985](K985-first-write-starves.md): A first write starves on hot shared blocks
+- [K1233, K1243](K1233-inspection-waits-for-a-dead-host.md): Inspections wait 90 s for a dead writer
+- [K1230](K1230-fence-waits-for-a-lost-block.md): A fence waits for a corrupt block, or for the second copy (open)

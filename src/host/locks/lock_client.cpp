@@ -145,6 +145,17 @@ void LockClient::drop_unneeded_upgrades(Activity& activity) {
   activity.granted_upgrades &= needed;
 }
 
+// A waiter sends its request only once no shared pin remains, so none may pass it until then.
+void LockClient::drop_answered_upgrades(Activity& activity) {
+  activity.overdue_upgrades &= activity.requested.exclusive;
+}
+
+bool LockClient::drop_used_upgrades(Activity& activity) {
+  const BlockMask used = std::exchange(activity.used_upgrades, {});
+  activity.granted_upgrades -= used;
+  return !used.is_empty();
+}
+
 bool LockClient::is_direct(const BlockSet& blocks) const {
   const auto found = direct_blocks_.find(blocks.extent);
   return found != direct_blocks_.end() && found->second.intersects(blocks.mask);
@@ -180,6 +191,7 @@ void LockClient::handle_grant(const LockGrant& grant) {
   }
   if (!grant.direct_blocks.is_empty()) {
     set_direct_blocks({extent->index, grant.direct_blocks});
+    drop_answered_upgrades(*extent->activity);
     process_extent(extent->index);
     return;
   }
@@ -193,6 +205,7 @@ void LockClient::handle_grant(const LockGrant& grant) {
   extent->activity->granted_upgrades |=
       extent->activity->overdue_upgrades & extent->rights.exclusive;
   extent->activity->overdue_upgrades -= extent->rights.exclusive;
+  drop_answered_upgrades(*extent->activity);
   if (!extent->is_linked() && !extent->rights.is_empty()) {
     recency_.push_back(*extent);
     extent->append_index = ++append_count_;
@@ -372,7 +385,7 @@ void LockClient::add_pin(Extent& extent, const BlockMask& blocks, LockMode mode)
   if (mode == LockMode::shared) {
     blocks.for_each_block([&](uint32_t offset) { ++activity.shared_pin_counts[offset]; });
   } else {
-    activity.granted_upgrades -= blocks;
+    activity.used_upgrades |= activity.granted_upgrades & blocks;
   }
 }
 
@@ -384,7 +397,7 @@ void LockClient::process_extent(ExtentIndex index, uint64_t granted_id) {
   Activity& activity = *extent->activity;
   activity.is_scheduled = false;
   activity.is_processing = true;
-  while (run_ready_waiters(*extent, granted_id)) {
+  while (run_ready_waiters(*extent, granted_id) || drop_used_upgrades(activity)) {
   }
   activity.is_processing = false;
   free_if_idle(*extent);
@@ -543,6 +556,7 @@ void LockClient::mark_overdue_upgrades() {
     if (waiter != activity.waiters.end()) {
       increment_counter<"lock.upgrade_overdue">();
       activity.overdue_upgrades |= waiter->request.blocks.mask - extent->rights.exclusive;
+      drop_answered_upgrades(activity);
       process_extent(upgrade.extent);
     }
   }

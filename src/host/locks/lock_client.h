@@ -5,7 +5,8 @@
 // or the host evicts them.
 //
 // Shared pins pass a waiter whose upgrade is overdue, because it may await the fence of a dead
-// host. They request the shared right themselves if the host lacks it.
+// host. They request the shared right themselves if the host lacks it. They pass only while that
+// request is unanswered: the master then knows of the wait, and ends it with a grant or a fence.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -144,6 +145,8 @@ class LockClient {
     BlockMask overdue_upgrades;  // Shared pins pass the waiters for these blocks.
     // Overdue upgrades that are granted. No recall takes them before their waiter has run.
     BlockMask granted_upgrades;
+    // Those of them whose waiter has run. They last while further waiters are ready at once.
+    BlockMask used_upgrades;
     LockRights recalled;
     // While it is pending, the recalled rights stay usable: the minimum hold time.
     std::unique_ptr<Timer> hold_timer;
@@ -188,6 +191,9 @@ class LockClient {
                                            bool is_granted, const BlockMask& arriving);
   static Status check_waiter(const Waiter& waiter);
   static void drop_unneeded_upgrades(Activity& activity);
+  static void drop_answered_upgrades(Activity& activity);
+  // Returns whether there were any.
+  static bool drop_used_upgrades(Activity& activity);
   void schedule_extent(Extent& extent);
   static bool is_requested(const Activity& activity, const PinRequest& needed);
   void request_lock(Extent& extent, Waiter& waiter);

@@ -15,6 +15,25 @@ constexpr Duration free_slice_interval = 500us;
 
 }  // namespace
 
+bool LockMaster::PendingRecall::has_recall_sent_by(const BlockMask& blocks, TimePoint time) const {
+  if (!rights.get_readable().intersects(blocks)) {
+    return false;
+  }
+  const auto oldest = std::ranges::find_if(parts, [&](const SentRecall& part) {
+    return part.send_time > time || part.rights.get_readable().intersects(blocks);
+  });
+  return oldest->send_time <= time;
+}
+
+void LockMaster::PendingRecall::remove_released_rights(const LockRights& held) {
+  rights = rights & held;
+  for (SentRecall& part : parts) {
+    part.rights = part.rights & held;
+  }
+  const auto is_released = [](const SentRecall& part) { return part.rights.is_empty(); };
+  parts.erase(std::remove_if(parts.begin(), parts.end(), is_released), parts.end());
+}
+
 LockMaster::LockMaster(EventLoop& loop, HostSender& sender, Delegate& delegate,
                        LockMasterOptions options)
     : loop_(loop),
@@ -72,7 +91,7 @@ void LockMaster::release_lock(HostId host, const ExtentLock& lock) {
   if (const auto found = queues_.find(lock.extent); found != queues_.end()) {
     std::erase_if(found->second.recalls, [&](PendingRecall& recall) {
       if (recall.host == host) {
-        recall.rights = recall.rights & table_.get_rights(host, lock.extent);
+        recall.remove_released_rights(table_.get_rights(host, lock.extent));
       }
       return recall.rights.is_empty();
     });
@@ -120,7 +139,7 @@ BlockMask LockMaster::get_direct_blocks(ExtentIndex extent) const {
   return contention_.get_direct_blocks(extent);
 }
 
-void LockMaster::for_each_blocker(BlockerVisitor visit) const {
+void LockMaster::for_each_blocker(BlockerVisitor visit, Duration passive_timeout) const {
   for (const auto& [extent, queue] : queues_) {
     if (queue.recalls.empty()) {
       continue;
@@ -132,7 +151,9 @@ void LockMaster::for_each_blocker(BlockerVisitor visit) const {
       if (request.priority != LockPriority::optional && request.mode == LockMode::exclusive) {
         exclusive_blocks |= request.blocks.mask;
       }
-      if (request.priority == LockPriority::normal) {
+      if (request.priority == LockPriority::normal ||
+          (request.priority == LockPriority::passive &&
+           loop_.get_time() - waiter.start_time >= passive_timeout)) {
         requested_blocks[waiter.host] |= request.blocks.mask;
       }
     }
@@ -253,8 +274,8 @@ bool LockMaster::redirect_waiter(const Waiter& waiter) {
 bool LockMaster::refuse_waiter(const Waiter& waiter, const Queue& queue) {
   const LockRequest& request = waiter.request;
   const auto is_overdue = [&](const PendingRecall& recall) {
-    return recall.rights.get_readable().intersects(request.blocks.mask) &&
-           loop_.get_time() - recall.send_time >= optional_request_timeout;
+    return recall.has_recall_sent_by(request.blocks.mask,
+                                     loop_.get_time() - optional_request_timeout);
   };
   if (request.priority != LockPriority::optional ||
       std::ranges::none_of(queue.recalls, is_overdue)) {
@@ -311,13 +332,14 @@ void LockMaster::recall_conflicting_rights(const Waiter& waiter, Queue& queue) {
     }
     auto recall = std::ranges::lower_bound(queue.recalls, holder, {}, &PendingRecall::host);
     if (recall == queue.recalls.end() || recall->host != holder) {
-      recall = queue.recalls.insert(recall, {holder, {}, loop_.get_time()});
+      recall = queue.recalls.insert(recall, {.host = holder});
     }
     needed = needed - recall->rights;
     if (!needed.is_empty()) {
       increment_counter<"lock.recall">();
       sampler_.record_recall({request.blocks.extent, needed.get_readable()});
       recall->rights = recall->rights | needed;
+      recall->parts.push_back({needed, loop_.get_time()});
       sender_.send_message(holder, LockRecall{{request.blocks.extent, needed}});
     }
   });
@@ -326,10 +348,12 @@ void LockMaster::recall_conflicting_rights(const Waiter& waiter, Queue& queue) {
 // The recalls to hosts that have passed the waiter do not count. Otherwise slow readers would let
 // each other pass without end.
 bool LockMaster::is_blocked_by_slow_holder(const Waiter& waiter, const Queue& queue) const {
+  if (waiter.request.mode == LockMode::shared) {
+    return false;  // Readers pass it anyway.
+  }
+  const TimePoint time = std::min(waiter.recall_time, loop_.get_time() - slow_holder_timeout);
   return std::ranges::any_of(queue.recalls, [&](const PendingRecall& recall) {
-    return recall.send_time <= waiter.recall_time &&
-           recall.rights.get_readable().intersects(waiter.request.blocks.mask) &&
-           loop_.get_time() - recall.send_time >= slow_holder_timeout;
+    return recall.has_recall_sent_by(waiter.request.blocks.mask, time);
   });
 }
 

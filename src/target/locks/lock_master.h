@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <boost/container/small_vector.hpp>
 
 #include <list>
 #include <map>
@@ -66,7 +67,8 @@ class LockMaster {
 
   bool holds_lock(HostId host, const BlockSet& blocks, LockMode mode) const;
   BlockMask get_direct_blocks(ExtentIndex extent) const;
-  void for_each_blocker(BlockerVisitor visit) const;
+  // Includes the passive requests that have waited for at least `passive_timeout`.
+  void for_each_blocker(BlockerVisitor visit, Duration passive_timeout = Duration::max()) const;
   // Counts grants and executed direct operations.
   uint64_t get_served_count() const { return served_count_; }
 
@@ -83,10 +85,19 @@ class LockMaster {
     TimePoint recall_time = TimePoint::max();  // When it first called holders back.
   };
 
-  struct PendingRecall {
-    HostId host{};
+  struct SentRecall {
     LockRights rights;
     TimePoint send_time;
+  };
+
+  // What one host has not yet released of an extent. Each right ages from its own recall.
+  struct PendingRecall {
+    bool has_recall_sent_by(const BlockMask& blocks, TimePoint time) const;
+    void remove_released_rights(const LockRights& held);
+
+    HostId host{};
+    LockRights rights;                                    // The union of `parts`.
+    boost::container::small_vector<SentRecall, 1> parts;  // Disjoint, and oldest first.
   };
 
   struct Queue {

@@ -45,6 +45,10 @@ class DiskCluster {
 
   void start_host(size_t host);
   void crash_host(size_t host);
+  // Its sessions stay open on the primaries, as those of a paused host do.
+  void isolate_host(size_t host) {
+    simulator.get_network().isolate_machine(processes_[host]->get_machine());
+  }
   // Crashes the host, and completes its fencing with the journal replay. Like `check --repair`,
   // it gives up the corrupt blocks that the replay waits for.
   void fence_host(size_t host);

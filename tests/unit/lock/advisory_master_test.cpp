@@ -204,6 +204,21 @@ TEST_F(AdvisoryMasterTest, GrantsTheLockOfADescendantOnlyBesideThatOfItsAncestor
   EXPECT_FALSE(sender.take_message<AdvisoryReply>(host_c).value().is_granted);
 }
 
+TEST_F(AdvisoryMasterTest, TheBarrierOfANewMasterIsAWaitForTheNestedHost) {
+  AdvisoryMaster new_master{simulator.start_process("peer").get_context().loop, sender};
+  new_master.reclaim_locks(host_a, {{1, owner_lock}});
+  new_master.reclaim_locks(host_b, {{1, nested_lock}});
+  new_master.request_lock(host_c, {1, {.resource = resource}, true});
+  new_master.set_suspended(false);
+  std::vector<std::pair<HostId, HostId>> blockers;
+  new_master.for_each_blocker(
+      [&](HostId waiter, HostId holder) { blockers.emplace_back(waiter, holder); });
+  EXPECT_EQ(blockers, (std::vector{std::pair(host_c, host_b)}));
+  EXPECT_FALSE(sender.has_message(host_c));
+  new_master.drop_host(host_b);
+  EXPECT_TRUE(sender.take_message<AdvisoryReply>(host_c).value().is_granted);
+}
+
 TEST_F(AdvisoryMasterTest, AnUnnestedLockCommandDelaysNoGrantOfANewMaster) {
   AdvisoryMaster new_master{simulator.start_process("peer").get_context().loop, sender};
   const AdvisoryLock ancestor_lock{.resource = get_nesting_resource(8), .mode = LockMode::shared};

@@ -187,5 +187,41 @@ TEST_F(LockMasterTest, EntersDirectModeAtTheThirdConflictAndLeavesItWhenQuiet) {
   EXPECT_TRUE(master.get_direct_blocks(extent).is_empty());
 }
 
+// host_a never answers the recall of `second_block`, which is in the same extent.
+class OverdueRecallTest : public LockMasterTest {
+ public:
+  OverdueRecallTest() {
+    acquire_lock(host_a, first_block, LockMode::shared);
+    request_lock(host_b, second_block, LockMode::exclusive);
+    EXPECT_TRUE(sender.take_message<LockRecall>(host_a));
+    simulator.run_for(2s);
+  }
+};
+
+TEST_F(OverdueRecallTest, ReadersDoNotPassTheWaiterOfAnotherBlock) {
+  request_lock(host_b, first_block, LockMode::exclusive);
+  request_lock(host_c, first_block, LockMode::shared);
+  EXPECT_FALSE(sender.has_message(host_c));
+  answer_recall(host_a);
+  EXPECT_TRUE(sender.take_message<LockGrant>(host_b));
+}
+
+TEST_F(OverdueRecallTest, AnOptionalRequestForAnotherBlockIsNotRefused) {
+  master.request_lock(host_c, {.id = ++request_id,
+                               .blocks = {extent, first_block},
+                               .mode = LockMode::exclusive,
+                               .priority = LockPriority::optional});
+  simulator.run_for(500ms);
+  EXPECT_FALSE(sender.has_message(host_c));
+  answer_recall(host_a);
+  EXPECT_EQ(sender.take_message<LockGrant>(host_c).value().added.rights, first_block_rights);
+}
+
+TEST_F(OverdueRecallTest, ALaterRecallDoesNotRenewIt) {
+  request_lock(host_b, first_block, LockMode::exclusive);
+  request_lock(host_c, second_block, LockMode::shared);
+  EXPECT_TRUE(sender.take_message<LockGrant>(host_c));
+}
+
 }  // namespace
 }  // namespace fencevol
