@@ -23,3 +23,18 @@ A step is one NBD option, 32 reads, writes or flushes, one other request, the en
 Cheap requests share a step, so a client that sends a few writes and `DISC` and closes at once is rarely split, and a step uses the time that the request's statistics read anyway.
 
 A stream presented its input only from its own timer, after the scheduler's, so no slice could have measured it. `DeliverableStream::deliver_input()` does that inside the slice.
+
+The first version added both to `EventLoop` and `Stream` themselves. Every file includes those, so they moved to the subclasses `ScheduledLoop` and `DeliverableStream`.
+
+## Results
+
+`bench/measure_floods.py`, on a machine with a load average of 100 to 200, so only the host's processor time during one cached read of a neighbor is comparable:
+
+| Load | Processor time |
+|---|---|
+| Each of 14 kinds of request, on 40 connections | 4 to 62 ms |
+| Reads and writes on 8,160 connections of one disk, with their opens and closes; only the scheduler | 160 to 930 ms |
+| The same, with closes and cancellations in steps and a pause after large scans | 82 to 112 ms |
+
+A wrong guess: that bounding the start of requests would suffice. The longest turns at the limit were the kernel's cancellations and the continuations of opens. [K1520](bugs/K1520-delays-at-the-limits.md) has what remains.
+The main job's processor time was not measured, because that machine's noise exceeded the effect.

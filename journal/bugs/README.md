@@ -578,3 +578,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K985](K985-first-write-starves.md): A first write starves on hot shared blocks
 - [K1233, K1243](K1233-inspection-waits-for-a-dead-host.md): Inspections wait 90 s for a dead writer
 - [K1230](K1230-fence-waits-for-a-lost-block.md): A fence waits for a corrupt block, or for the second copy (open)
+- [K1520](K1520-delays-at-the-limits.md): At the limits of connections and attachments, a neighbor waits over 100 ms (open)
+- [K1521](K1521-memory-of-connections-and-attachments.md): Thousands of connections or attachments exceed a host's sizing (open)

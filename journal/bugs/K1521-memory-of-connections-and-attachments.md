@@ -1,0 +1,6 @@
+# K1521: Thousands of connections or attachments exceed a host's sizing (open)
+
+- **Found by** `bench/measure_floods.py`, written by a model. The stress tester had seen it once with 8,192 connections.
+- **Symptom.** With a cache of 128 MiB, 259 MiB are promised. The peak was 280 to 340 MiB with 8,160 busy connections, and 430 MiB with 16,000 attachments. The deletion of 100 thin disks of 1 TiB added about 100 MiB.
+- **Cause.** Not traced. The state of a connection or an open disk is charged to no budget, and 8,160 connections added about 14 KiB each.
+- **Test.** None but the benchmark.
