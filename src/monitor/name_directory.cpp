@@ -33,12 +33,10 @@ NameLookupReply NameDirectory::answer_lookup(const NameLookup& lookup, uint32_t 
     std::optional<NameMatches>& matches = reply.pairs.emplace_back();
     if (published.is_current) {  // I16
       const View& view = *published.view;
-      // R3: a pair that has never served has no name, and no host can rebuild its filter.
-      const bool is_complete = view.is_name_filter_complete() || !view.has_served();
       matches = {.generations = published.generations,
                  .monitor_count = static_cast<uint32_t>(view.monitors.size()),
-                 .matches_all =
-                     published.is_view_unconfirmed || !is_complete || view.name_filter.is_saturated,
+                 .matches_all = published.is_view_unconfirmed || !view.is_name_filter_complete() ||
+                                view.name_filter.is_saturated,
                  .may_know_host =
                      !lookup.host_name.empty() &&
                      (published.is_view_unconfirmed ||

@@ -16,6 +16,8 @@ View make_first_view(const ClusterConfig& pair_config, const View& first_pair_vi
     view.monitors.push_back({monitor.name, monitor.address});
   }
   view.wire_level = first_pair_view.wire_level;
+  // R3: it has no name, and no host can rebuild its filter until its targets run.
+  view.name_filter.rebuilt_version = view.get_name_filter_version();
   for (const HostEntry& host : first_pair_view.hosts) {
     if (host.is_held) {
       view.hosts.push_back(
