@@ -554,6 +554,7 @@ TEST_P(SingleMove, PendingSnapshotOfACrashedHostDoesNotPreventAMove) {
   const size_t creator_index = (*workload.vm_host + 1) % host_count;
   const CreateDisksRequest creation{{"closed"}, mebibyte, DiskPolicy::single_writer};
   ASSERT_TRUE(simulator.run_task(send_request(creator_index, creation, PairIndex{})));
+  simulator.run_for(8s);  // The cleanups after the hosts' joins would delete the entry.
   const uint64_t snapshot_count = named_counter<"snapshot.created">;
   tasks.spawn(send_request(creator_index, CreateSnapshotsRequest{{"closed@pending"}}),
               [](const auto&) {});
