@@ -131,7 +131,7 @@ class Neighbor:
             samples = [read_delay, (int(statistics.read_text().split()[0]) - start_cpu_time) / 1e9,
                        time_call(lambda: self.disk.pwrite(BLOCK, 0, nbd.CMD_FLAG_FUA)),
                        time_call(lambda: self.shared[1].pwrite(BLOCK, 0))]
-            delays = list(map(max, delays, samples))
+            delays = [max(delay, sample) for delay, sample in zip(delays, samples)]
         seconds, host_mib = time.monotonic() - start_time, self.take_peak_mib("host-0")
         target_mib = max(map(self.take_peak_mib, TARGETS))
         longest_turn = max(map(self.read_longest_turn, TARGETS))
@@ -246,7 +246,7 @@ def run_loads(cluster: Cluster, pattern: str) -> list[str]:
         except (nbd.Error, EOFError, RuntimeError, subprocess.CalledProcessError) as error:
             neighbor.rows.append(f"the next load has ended with {error!r:.200} FAIL")
             stack.pop_all()
-        return neighbor.rows
+    return neighbor.rows
 
 
 def main() -> None:
