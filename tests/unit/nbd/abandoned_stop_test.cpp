@@ -25,6 +25,7 @@ class AbandonedStopTest : public ServerFixture {
     start_host_process();
     start_epoch();
     volume.is_summary_unavailable = true;
+    wait_until([this] { return get_manager().get_handle_count() == 1; });
     TestClient& client = connect_client();
     client.exchange_greeting();
     client.send_option(option_go, make_export_query("disk"));

@@ -185,6 +185,7 @@ TEST_F(StaleClientTest, IdleClientKeepsItsDiskOpenAcrossCleanRestarts) {
   }
   open_client().close_stream();
   wait_for_handle_count(0);
+  wait_for_connection_count(0);  // The registry records the close after the handle has gone.
   EXPECT_EQ(get_disk().history.open_count, 3);
   kill_and_restart_host();
   EXPECT_FALSE(is_refused());
