@@ -4,6 +4,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "base/overloaded.h"
 #include "host/host_transfer.h"
 #include "host/pairs/request_router.h"
 #include "protocol/channels.h"
@@ -12,12 +13,23 @@
 namespace fencevol {
 namespace {
 
-// These bound the memory of one session.
-constexpr size_t max_request_count = 16;
-constexpr size_t max_queued_bytes = 16 * mebibyte;
-constexpr size_t max_cached_digest_count = 100'000;  // 7 MiB.
+constexpr size_t max_request_count = 16;  // Of one session.
+// For the requests and unsent replies of all sessions. Beyond it, each runs one request at a time.
+constexpr size_t max_memory_usage = 16 * mebibyte;
+constexpr size_t max_cached_digest_count = 200'000;  // 14 MiB, for all sessions.
 // A caller whose machine has failed must not keep a disk open.
 constexpr Duration idle_timeout = 5min;
+
+size_t estimate_memory(const TransferRequest& request) {
+  const size_t size =
+      std::visit(Overloaded{[](const TransferRead& read) -> size_t { return read.length; },
+                            [](const TransferDigest& digest) -> size_t { return digest.length; },
+                            [](const TransferWrite& write) -> size_t { return write.data.size(); },
+                            [](const TransferChanges&) -> size_t { return max_transfer_length; },
+                            [](const auto&) -> size_t { return 16 * kibibyte; }},
+                 request.command);
+  return std::clamp<size_t>(size, block_size, max_transfer_length);
+}
 
 }  // namespace
 
@@ -29,12 +41,22 @@ class HostTransferService::Session {
         connection_(std::make_unique<CallerConnection>(
             std::move(stream), [this](TransferRequest& request) { start_request(request); },
             [this](const Error&) { end_session(); })) {
+    // A session that is refused holds memory itself, and retries when it releases some.
     connection_->set_input_gate([this] {
       return request_count_ < max_request_count &&
-             connection_->get_stream().get_queued_bytes() < max_queued_bytes;
+             (memory_usage_ == 0 || service_.memory_usage_ < max_memory_usage);
     });
-    connection_->set_drain_handler([this] { connection_->get_stream().resume_input(); });
+    connection_->set_drain_handler([this] {
+      update_memory_usage();
+      connection_->get_stream().resume_input();
+    });
     idle_timer_->start(idle_timeout);
+  }
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session() {
+    service_.memory_usage_ -= memory_usage_;
+    drop_cached_digests();
   }
 
   // Disconnects, and closes the disk after the running requests.
@@ -65,6 +87,17 @@ class HostTransferService::Session {
     ContentMark mark;
   };
 
+  void update_memory_usage() {
+    const size_t usage =
+        request_memory_ + (connection_ ? connection_->get_stream().get_queued_bytes() : 0);
+    service_.memory_usage_ += usage - std::exchange(memory_usage_, usage);
+  }
+
+  void drop_cached_digests() {
+    service_.cached_digest_count_ -= cached_digests_.size();
+    cached_digests_.clear();
+  }
+
   void start_request(TransferRequest& request) {
     const bool is_open = std::holds_alternative<TransferOpen>(request.command);
     const bool is_exclusive = is_open || std::holds_alternative<TransferClose>(request.command);
@@ -76,10 +109,14 @@ class HostTransferService::Session {
     }
     is_running_exclusive_ = is_exclusive;
     ++request_count_;
+    const size_t memory = estimate_memory(request);
+    request_memory_ += memory;
+    update_memory_usage();
     idle_timer_->start(idle_timeout);
     tasks_.spawn(std::visit([this](auto& command) { return run_command(std::move(command)); },
                             request.command),
-                 [this, id = request.id](Result<TransferResult> result) {
+                 [this, memory, id = request.id](Result<TransferResult> result) {
+                   request_memory_ -= memory;
                    finish_request({id, std::move(result)});
                  });
   }
@@ -93,6 +130,7 @@ class HostTransferService::Session {
     } else {
       end_session();
     }
+    update_memory_usage();
   }
 
   DiskManager& get_disks() const {
@@ -153,8 +191,9 @@ class HostTransferService::Session {
       handle_->read(read.offset, data, std::move(done));
     });
     // A read in direct mode leaves no lock, so a later one would not show the changes in between.
-    if (status && mark && cached_digests_.size() < max_cached_digest_count &&
+    if (status && mark && service_.cached_digest_count_ < max_cached_digest_count &&
         handle_->is_unchanged_since(range, *mark)) {
+      service_.cached_digest_count_ += cached_digests_.contains(read.offset) ? 0 : 1;
       cached_digests_[read.offset] = {read.length, *read.digest_key,
                                       compute_transfer_digest(read.offset, data, *read.digest_key),
                                       *mark};
@@ -251,7 +290,7 @@ class HostTransferService::Session {
   Answer run_command(TransferClose) {
     co_await await_callback([this](auto done) { handle_->close(std::move(done)); });
     handle_.reset();
-    cached_digests_.clear();
+    drop_cached_digests();
     recorder_->detach_disk();
     co_return TransferResult();
   }
@@ -288,6 +327,8 @@ class HostTransferService::Session {
   bool is_writable_ = false;
   bool is_running_exclusive_ = false;  // An open or a close, which overlap no other command.
   size_t request_count_ = 0;
+  size_t request_memory_ = 0;
+  size_t memory_usage_ = 0;  // The session's part of that of `service_`.
   absl::btree_map<uint64_t, CachedDigest> cached_digests_;  // By offset.
   TaskScope tasks_;
 };

@@ -27,6 +27,9 @@ class HostTransferService {
   PairTable& pairs_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Timer> removal_timer_;
+  // Of all sessions.
+  size_t memory_usage_ = 0;
+  size_t cached_digest_count_ = 0;
   std::vector<std::unique_ptr<Session>> sessions_;
 };
 
