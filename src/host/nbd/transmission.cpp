@@ -511,6 +511,12 @@ bool Transmission::try_start_operation(RequestIterator request) {
     }
     plan = plan_operation(socket_, kind, request->offset, request->length, /*is_minimal=*/true);
   }
+  // The step in which a request has started covers only its transfers, or its first operation.
+  const bool is_continued = request->context_index != 0 || request->length != request->total_length;
+  if ((current_request_ != request || (is_continued && kind != OperationKind::transfer)) &&
+      !try_schedule_request(request->command, recorder_.get_time())) {
+    return false;
+  }
   if (is_exclusive) {
     exclusive_read_ = request;
   }

@@ -48,5 +48,19 @@ TEST_F(BoundedTurnsTest, ABurstOfOpensStartsInSeveralIterations) {
   EXPECT_LT(measure_largest_burst(clients.size()), 1000);
 }
 
+TEST_F(BoundedTurnsTest, TheContextsOfBitmapQueriesStartInSeveralIterations) {
+  constexpr size_t request_count = 100;
+  limits.host_memory = limits.connection_memory = gibibyte;
+  kill_and_restart_host();
+  constexpr size_t bitmap_count = 30;
+  create_disk("disk@newest", mebibyte);
+  TestClient& client = open_bitmap_client("disk@newest", bitmap_count);
+  host_process->pause_process();
+  for (size_t index = 0; index < request_count; ++index) {
+    client.send_request({.command = command_block_status, .length = block_size});
+  }
+  EXPECT_LT(measure_largest_burst(request_count * bitmap_count), 1000);
+}
+
 }  // namespace
 }  // namespace fencevol::nbd

@@ -148,17 +148,9 @@ TEST_F(LimitsTest, RequestsInProgressAreBounded) {
 // K983.
 TEST_F(LimitsTest, UnreadBitmapRepliesAreBounded) {
   constexpr uint32_t length = 16 * mebibyte;
+  constexpr size_t bitmap_count = 30;
   create_disk("disk@newest", length);
-  std::vector<std::string> queries;
-  for (int index = 0; index < 30; ++index) {
-    volume.bitmap_names.push_back(std::to_string(index));
-    queries.push_back(dirty_bitmap_context_prefix + std::to_string(index));
-  }
-  TestClient& client = connect_client();
-  client.exchange_greeting();
-  client.run_option(option_structured_reply);
-  client.run_option(option_set_meta_context, make_context_query("disk@newest", queries));
-  ASSERT_EQ(client.run_option(option_go, make_export_query("disk@newest")).back().type, reply_ack);
+  TestClient& client = open_bitmap_client("disk@newest", bitmap_count);
   client.get_stream().pause_input();
   std::vector<uint64_t> cookies(16);
   for (uint64_t& cookie : cookies) {
@@ -167,8 +159,7 @@ TEST_F(LimitsTest, UnreadBitmapRepliesAreBounded) {
   EXPECT_LE(measure_peak_memory(), limits.connection_memory);
   client.get_stream().resume_input();
   for (const uint64_t cookie : cookies) {
-    EXPECT_EQ(client.receive_reply(cookie).descriptors.size(),
-              queries.size() * length / block_size);
+    EXPECT_EQ(client.receive_reply(cookie).descriptors.size(), bitmap_count * length / block_size);
   }
 }
 

@@ -101,6 +101,20 @@ class ServerFixture : public testing::Test {
     return client;
   }
 
+  TestClient& open_bitmap_client(const std::string& name, size_t bitmap_count) {
+    std::vector<std::string> queries;
+    for (size_t index = 0; index < bitmap_count; ++index) {
+      volume.bitmap_names.push_back(std::to_string(index));
+      queries.push_back(dirty_bitmap_context_prefix + std::to_string(index));
+    }
+    TestClient& client = connect_client();
+    client.exchange_greeting();
+    client.run_option(option_structured_reply);
+    client.run_option(option_set_meta_context, make_context_query(name, queries));
+    EXPECT_EQ(client.run_option(option_go, make_export_query(name)).back().type, reply_ack);
+    return client;
+  }
+
   void wait_until(Function<bool()> predicate) {
     if (!simulator.run_until(std::move(predicate))) {
       throw std::runtime_error("wait_until timed out");
