@@ -24,6 +24,8 @@ class BoundedTurnsTest : public ServerFixture {
 };
 
 TEST_F(BoundedTurnsTest, PipelinedTrimsStartInSeveralIterations) {
+  limits.host_memory = gibibyte;  // Otherwise the memory limits the running trims.
+  kill_and_restart_host();
   std::vector<TestClient*> clients(16);
   std::ranges::generate(clients, [this] { return &open_client(); });
   host_process->pause_process();
