@@ -452,6 +452,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1009](K1009-stop-in-a-move-reserves-nothing.md): A clean stop during a move left the disk unreserved
 - [K1010](K1010-moves-beside-unusual-clients.md): A disk could not move after a restart, and a stalled reader paused its writer
 - [K1260](K1260-leftovers-of-a-crash.md): A crash during a move or a snapshot blocked later commands
+- [K1540](K1540-detach-blocks-its-token.md): A detach that waited for a pair blocked the token's other disks
 - [K966](K966-bitmap-query-deadlocks-a-deletion.md): An abandoned bitmap query deadlocked `snapshot delete` and `disk rename`
 - [K1006](K1006-merge-drops-a-reservation.md): A snapshot's deletion dropped a `NO_HOLE` reservation
 - [K984](K984-deletions-exceed-the-host-memory.md): Concurrent snapshot deletions exceeded the host's memory

@@ -5,10 +5,10 @@ import concurrent.futures
 import nbd
 import pytest
 
-from attachments import open_refused_export
+from attachments import attach_disks, open_refused_export
 from clients import connect_handle, run_qemu_io
 from harness import run_command, wait_until
-from slow_clusters import LONG_TIMEOUTS
+from slow_clusters import LONG_TIMEOUTS, is_timed_out
 from test_pairs import get_targets
 
 
@@ -69,6 +69,17 @@ def test_moved_disk_refuses_a_stale_client_of_another_runtime_directory(cluster)
         for target in get_targets(cluster, 1):
             target.resume_process()
         assert "is stale" in refusal.result()
+
+
+def test_detach_that_waits_for_a_pair_blocks_no_other_disk_of_its_token(cluster):
+    """K1540."""
+    host = cluster.hosts[0]
+    cluster.run_cli("disk", "create", "blocked", "--size", "1M", "--pair", 1)
+    token = attach_disks(host, "vm", "blocked")
+    kill_second_pair(cluster)
+    assert is_timed_out(cluster, "detach", "--host", host.name, token, "blocked")
+    cluster.run_cli("detach", "--host", host.name, token, "vm")
+    cluster.run_cli("attach", "--host", host.name, "--token", token, "vm")
 
 
 def test_export_list_fails_while_a_pair_is_down(unstarted_cluster):

@@ -26,7 +26,8 @@ bool AttachmentService::is_record_expected(const AttachmentKey& key, PairIndex p
 }
 
 bool AttachmentService::try_lock_token(ClientToken token) {
-  return tokens_.at(token).move_destinations.empty() && locked_tokens_.insert(token).second;
+  return tokens_.at(token).move_destinations.empty() && !is_locked(token, {}) &&
+         locked_tokens_.insert(token).second;
 }
 
 void AttachmentService::unlock_token(ClientToken token) {

@@ -278,8 +278,9 @@ Task<AttachmentReply> AttachmentService::run_request(AttachRequest request,
   // A process that starts after the reply must be new enough for the alias.
   const uint64_t min_start_time = request.alias.empty() ? 0 : tokens_.at(*token).min_start_time;
   const TimePoint reply_time(min_start_time * process_start_time_unit);
-  Task<Status> task = attach_disks(*token, std::move(request), is_cancelled);
-  AttachmentReply reply = co_await run_locked(*token, std::move(task), is_cancelled);
+  Task<Status> task = attach_disks(*token, request, is_cancelled);
+  AttachmentReply reply =
+      co_await run_locked(*token, std::move(task), is_cancelled, request.disk_names);
   if (!locked_tokens_.contains(*token) && unconfirmed_tokens_.erase(*token) != 0) {
     tokens_.erase(*token);
   }
@@ -314,8 +315,11 @@ Task<AttachmentReply> AttachmentService::run_request(DetachWithReasonRequest req
   if (!token) {
     co_return forward_error(token);
   }
-  Task<Status> task = detach_disks(*token, std::move(request.detach.disk_names), request.reason);
-  co_return co_await run_locked(*token, std::move(task), is_cancelled);
+  // R3: a detach outlasts its caller and an outage, which must not block the token's other disks.
+  const std::vector<std::string>& names = request.detach.disk_names;
+  Task<Status> task = detach_disks(*token, names, request.reason);
+  co_return co_await run_locked(*token, std::move(task), is_cancelled, names,
+                                /*locks_token=*/names.empty());
 }
 
 Task<AttachmentReply> AttachmentService::run_request(DisconnectRequest request,
@@ -324,9 +328,10 @@ Task<AttachmentReply> AttachmentService::run_request(DisconnectRequest request,
   if (!token) {
     co_return forward_error(token);
   }
+  const std::vector<std::string> names{request.disk_name};
   Task<Status> task =
       run_until_cancelled(disconnect_disk({*token, std::move(request.disk_name)}), is_cancelled);
-  co_return co_await run_locked(*token, std::move(task), is_cancelled);
+  co_return co_await run_locked(*token, std::move(task), is_cancelled, names);
 }
 
 Task<AttachmentReply> AttachmentService::run_request(ListTokensRequest request,
@@ -361,20 +366,46 @@ Task<Status> AttachmentService::run_until_cancelled(Task<Status> task, Predicate
   return race_tasks(std::move(tasks));
 }
 
-Task<Status> AttachmentService::wait_for_unlock(ClientToken token) {
-  while (locked_tokens_.contains(token)) {
+bool AttachmentService::is_locked(ClientToken token,
+                                  const std::vector<std::string>& disk_names) const {
+  if (locked_tokens_.contains(token)) {
+    return true;
+  }
+  if (disk_names.empty()) {
+    const auto first = locked_keys_.lower_bound({token, ""});
+    return first != locked_keys_.end() && first->token == token;
+  }
+  return std::ranges::any_of(disk_names, [&](const std::string& name) {
+    return locked_keys_.contains({token, name});
+  });
+}
+
+Task<Status> AttachmentService::wait_for_unlock(ClientToken token,
+                                                std::vector<std::string> disk_names) {
+  while (is_locked(token, disk_names)) {
     co_await changes_.wait_for_change();
   }
   co_return find_token(format_client_token(token)).map([](ClientToken) {});
 }
 
 Task<AttachmentReply> AttachmentService::run_locked(ClientToken token, Task<Status> task,
-                                                    Predicate is_cancelled) {
-  Status status = co_await run_until_cancelled(wait_for_unlock(token), is_cancelled);
-  if (status) {
+                                                    Predicate is_cancelled,
+                                                    std::vector<std::string> disk_names,
+                                                    bool locks_token) {
+  Status status = co_await run_until_cancelled(wait_for_unlock(token, disk_names), is_cancelled);
+  if (status && locks_token) {
     locked_tokens_.insert(token);
     status = co_await task;
     unlock_token(token);
+  } else if (status) {
+    for (const std::string& name : disk_names) {
+      locked_keys_.insert({token, name});
+    }
+    status = co_await task;
+    for (const std::string& name : disk_names) {
+      locked_keys_.erase({token, name});
+    }
+    changes_.notify_waiters();
   }
   co_return status.map([&] {
     return tokens_.contains(token) ? std::vector{get_token_status(token)}

@@ -34,8 +34,9 @@ class AttachmentService {
   Task<Result<AttachmentRoute>> route_export(ExportName name);
   // For a VM that has opened a writable attachment. Fails while an earlier VM of it still runs.
   Status admit_vm(const AttachmentKey& key, const ProcessIdentity& process);
-  // The requests of one token run one at a time. An attach undoes itself once `is_cancelled`
-  // returns true; any other request that has started runs to its end.
+  // The requests of one token run one at a time, except beside the detach of other disks. An attach
+  // undoes itself once `is_cancelled` returns true; any other request that has started runs to its
+  // end.
   void start_request(AttachmentRequest request, std::function<bool()> is_cancelled,
                      Callback<AttachmentReply> done);
 
@@ -69,9 +70,13 @@ class AttachmentService {
   Task<AttachmentReply> run_request(DetachWithReasonRequest request, Predicate is_cancelled);
   Task<AttachmentReply> run_request(ListTokensRequest request, Predicate is_cancelled);
   Task<AttachmentReply> run_request(DisconnectRequest request, Predicate is_cancelled);
-  // Runs `task` once no other request uses the token, unless that one has ended it.
-  Task<AttachmentReply> run_locked(ClientToken token, Task<Status> task, Predicate is_cancelled);
-  Task<Status> wait_for_unlock(ClientToken token);
+  // Runs `task` once no other request uses the token or `disk_names`, unless that one has ended the
+  // token. No names stand for all. With `locks_token` false, only those disks are locked meanwhile.
+  Task<AttachmentReply> run_locked(ClientToken token, Task<Status> task, Predicate is_cancelled,
+                                   std::vector<std::string> disk_names = {},
+                                   bool locks_token = true);
+  bool is_locked(ClientToken token, const std::vector<std::string>& disk_names) const;
+  Task<Status> wait_for_unlock(ClientToken token, std::vector<std::string> disk_names);
   Task<Status> run_until_cancelled(Task<Status> task, Predicate is_cancelled);
 
   Task<Status> attach_disks(ClientToken token, AttachRequest request, Predicate is_cancelled);
@@ -109,6 +114,7 @@ class AttachmentService {
   Function<void(const AttachmentKey&)> disconnect_handler_;
   std::map<ClientToken, SavedToken> tokens_;
   std::set<ClientToken> locked_tokens_;
+  std::set<AttachmentKey> locked_keys_;
   bool has_unreadable_file_ = false;
   std::set<ClientToken> unconfirmed_tokens_;  // Their first attach is running; they are not saved.
   std::set<ClientToken> suspended_tokens_;

@@ -57,7 +57,7 @@ bool AttachmentService::try_decide_resumption(ClientToken token) {
     const Resumption resumption = table.get_resumption(key);
     // A move has two records, of which one fails. A detach removes the record before the name.
     const bool is_changing =
-        is_moving(key) || (!table.has_record(key) && locked_tokens_.contains(token));
+        is_moving(key) || (!table.has_record(key) && is_locked(token, {disk_name}));
     if (is_changing ? resumption != Resumption::none : resumption == Resumption::pending) {
       is_pending = true;
       router_.get_pair(pair).acquire_reference();  // The host joins the pair.
