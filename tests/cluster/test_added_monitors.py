@@ -268,12 +268,15 @@ def test_dead_monitor_moves_after_a_power_cut(cluster):
 def test_running_host_joins_a_pair_without_the_monitors_of_its_file(unstarted_cluster):
     """K972: they are a minority, and the host knows the others from its view of pair 0."""
     cluster = unstarted_cluster
-    cluster.start_cluster(host_count=6)
-    cluster.reopen_cluster("--monitors", 7)
-    cluster.reopen_cluster("--pairs", 2)
+    cluster.start_cluster(host_count=4, pair_count=2)
     cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 1)
-    members = {entry["name"] for entry in cluster.get_status()["pairs"][1]["hosts"]}
-    host = next(host for host in cluster.hosts if host.name not in members)
+    old_config = cluster.config_path.read_text()
+    cluster.reopen_cluster("--monitors", 7)
+    new_config = cluster.config_path.read_text()
+    host = cluster.hosts[3]  # Its home is pair 0, so its next process joins pair 1 on demand.
+    cluster.config_path.write_text(old_config)
+    host.restart_process()
+    cluster.config_path.write_text(new_config)
     for monitor in cluster.monitors[:3]:
         monitor.kill_process()
     run_qemu_io(host, "vm", "write -P 1 0 4k")
