@@ -1,5 +1,6 @@
 #include "simulation/random_operator/commands.h"
 
+#include "base/counters.h"
 #include "base/log.h"
 #include "simulation/random_operator/image_clients.h"
 
@@ -150,8 +151,16 @@ template <class Request>
 Task<bool> Commands::create_image(ImagePointer image, ImagePointer source, std::string kind,
                                   Request request, std::optional<PairIndex> pair) {
   const size_t rollback_count = context_.count_rollbacks();
+  const uint64_t deferral_count = named_counter<"snapshot.merge_deferred">;
   const auto [result, is_repeated] =
       co_await context_.run_command(kind + ' ' + image->name, std::move(request), pair);
+  // K1270 is open: the command has tried the merges, which wait for a resync.
+  if (!result && result.error().code == ErrorCode::no_space &&
+      result.error().message.find("has the maximum of") != std::string::npos &&
+      named_counter<"snapshot.merge_deferred"> != deferral_count) {
+    count_command(kind + "_at_layer_limit", false);
+    co_return false;
+  }
   co_return rollback_count == context_.count_rollbacks() &&
       check_answer(*source, kind, result.map([](const auto&) {}),
                    is_repeated ? std::optional(ErrorCode::already_exists) : std::nullopt);
