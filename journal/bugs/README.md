@@ -582,3 +582,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1520](K1520-delays-at-the-limits.md): At the limits of connections and attachments, a neighbor waits over 100 ms (open)
 - [K1521](K1521-memory-of-connections-and-attachments.md): Thousands of connections or attachments exceed a host's sizing (open)
 - [K1533](K1533-concurrent-transfers-exceeded-the-host-memory.md): Concurrent exports and imports exceeded the host's memory
+- [K1570](K1570-reformatted-monitors-hide-a-pair.md): After another `format` of the monitors, a pair that was down counted as empty

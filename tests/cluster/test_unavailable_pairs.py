@@ -1,6 +1,7 @@
 """K969: the outage of one pair does not reach the others."""
 
 import concurrent.futures
+import shutil
 
 import nbd
 import pytest
@@ -104,3 +105,23 @@ def test_disk_is_created_while_a_new_pair_has_not_started(unstarted_cluster):
     cluster.run_cli("format", "target-2", "target-3")
     cluster.run_cli("config", "apply")
     cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
+
+
+def test_pair_that_is_down_keeps_its_names_after_a_format_of_the_monitors(unstarted_cluster):
+    """K1570."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, pair_count=2)
+    cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 1)
+    cluster.cut_power(cluster.nodes)
+    for monitor in cluster.monitors:
+        shutil.rmtree(monitor.directory / "data")
+        cluster.run_cli("format", monitor.name)
+    for node in [*cluster.monitors, *get_targets(cluster, 0), *cluster.hosts]:
+        node.start_process()
+    wait_until(
+        lambda: cluster.try_cli("force", "target-0", "--accept-data-loss").returncode == 0,
+        "target-0 is forced",
+    )
+    wait_until(lambda: cluster.get_status()["pairs"][0]["health"] == "redundant", "pair 0 serves")
+    error = cluster.run_failing_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
+    assert "pair 1" in error
