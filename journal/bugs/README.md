@@ -583,3 +583,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1521](K1521-memory-of-connections-and-attachments.md): Thousands of connections or attachments exceed a host's sizing (open)
 - [K1533](K1533-concurrent-transfers-exceeded-the-host-memory.md): Concurrent exports and imports exceeded the host's memory
 - [K1570](K1570-reformatted-monitors-hide-a-pair.md): After another `format` of the monitors, a pair that was down counted as empty
+- [K1571](K1571-busy-reader-prevents-a-move.md): A disk could not move beside a busy reader

@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 
 import nbd
 
@@ -135,3 +136,24 @@ def test_stalled_reader_does_not_prolong_the_pauses(unstarted_cluster):
     select.select([reader.aio_get_fd()], [], [])
     result = cluster.try_cli("disk", "move", "vm", "--pair", 1)
     assert "does not take its replies" in result.stderr
+
+
+def test_disk_moves_beside_a_reader_with_a_backlog_of_replies(unstarted_cluster):
+    """K1571. The reader takes all replies, but needs longer for them than the first pause."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, pair_count=2, settings=LONG_TIMEOUTS)
+    host = cluster.hosts[0]
+    cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
+    run_qemu_io(host, "vm", "write -P 1 0 1M")
+    reader = connect_handle(host, "vm")
+
+    def process_reply(_error):
+        time.sleep(0.015)
+        return 1
+
+    with start_command("--config", cluster.config_path, "disk", "move", "vm", "--pair", 1) as move:
+        while move.poll() is None:
+            while reader.aio_in_flight() < 12:
+                reader.aio_pread(nbd.Buffer(MIB), 0, completion=process_reply)
+            reader.poll(100)
+        assert move.returncode == 0

@@ -114,7 +114,10 @@ class ClientConnection final : private StreamHandler,
   // destroyed.
   void set_paused(bool is_paused);
   bool is_drained() const { return transmission_->is_idle() && close_task_.is_empty(); }
-  bool has_queued_output() const { return socket_.has_queued_output(); }
+  // Whether it has output to send, and has sent none since the start of the pause.
+  bool is_output_stalled_in_pause() const {
+    return socket_.has_queued_output() && socket_.count_sent_bytes() == sent_bytes_at_pause_;
+  }
   // Requires that it is paused and drained. Closes the disk and opens it in `pair`, or else ends
   // the connection. It is drained again afterwards.
   void start_reopen(PairReference pair);
@@ -195,6 +198,7 @@ class ClientConnection final : private StreamHandler,
   bool has_exited_with_locks_ = false;
   bool have_locks_ended_ = false;
   bool has_read_only_lock_token_ = false;
+  uint64_t sent_bytes_at_pause_ = 0;
   bool is_paused_ = false;
   bool was_closed_during_move_ = false;
   bool is_suspended_by_fence_ = false;

@@ -98,6 +98,7 @@ void ClientSocket::append_output(std::initializer_list<ByteView> parts,
   const size_t size = get_total_size(parts) + get_total_size(data);
   copy_parts(data, copy_parts(parts, stream_->append_output(size).data()));
   output_usage_ += size;
+  appended_byte_count_ += size;
   charge_memory(size);
 }
 

@@ -52,6 +52,8 @@ class ClientSocket {
   // The output that waits for the client, which excludes the held one.
   size_t get_queued_bytes() const { return stream_ ? stream_->get_queued_bytes() : 0; }
   bool has_queued_output() const { return get_queued_bytes() > 0; }
+  // The output that the operating system has accepted so far.
+  uint64_t count_sent_bytes() const { return appended_byte_count_ - get_queued_bytes(); }
   bool has_output_backlog() const;
   void release_sent_output();
 
@@ -96,6 +98,7 @@ class ClientSocket {
   size_t* process_usage_;  // In `account_`.
   size_t usage_ = 0;
   size_t output_usage_ = 0;  // The part of usage_ that is output; at least the queued bytes.
+  uint64_t appended_byte_count_ = 0;
   Bytes held_output_;
   bool is_output_exclusive_ = false;
   bool is_input_paused_ = false;

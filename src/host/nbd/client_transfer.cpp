@@ -89,7 +89,7 @@ bool ClientTransfer::is_drained() const {
 
 bool ClientTransfer::is_waiting_for_client() const {
   return std::ranges::any_of(connections_, [](const ClientConnection* connection) {
-    return !connection->is_drained() && connection->has_queued_output();
+    return !connection->is_drained() && connection->is_output_stalled_in_pause();
   });
 }
 
@@ -200,6 +200,7 @@ std::string_view ClientConnection::find_move_obstacle(const LockHolders& holders
 
 void ClientConnection::set_paused(bool is_paused) {
   is_paused_ = is_paused;
+  sent_bytes_at_pause_ = socket_.count_sent_bytes();
   transmission_->set_paused(is_paused);
   schedule_progress();
 }

@@ -22,7 +22,7 @@ class ClientTransfer {
   // command uses one of the attachments. Otherwise resume_clients() must follow.
   bool try_pause_clients();
   bool is_drained() const;
-  // Whether a connection that is not drained has replies which its client has yet to take.
+  // Whether a connection that is not drained has a client that takes no reply during the pause.
   bool is_waiting_for_client() const;
   std::vector<ClientToken> list_tokens() const;
   // For drained clients, directly before the commit. Requires both epochs.

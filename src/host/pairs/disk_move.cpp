@@ -18,7 +18,7 @@ constexpr Duration max_remainder_time = 10ms;
 constexpr double min_write_rate = mebibyte;
 constexpr int max_pass_count = 30;
 // The clients resume if the remainder takes longer. Each further attempt doubles the timeout,
-// unless a client has not taken its replies, which no longer pause would change.
+// unless a client has taken none of its replies, which no longer pause would change.
 constexpr Duration first_pause_timeout = 50ms;
 constexpr int max_pause_count = 8;
 constexpr Duration drain_poll_interval = 100us;
