@@ -66,3 +66,29 @@ Model-labelled verdicts by a model that wrote none of the changes. It only read 
 | The simulator's snapshot commands stop with the recovery, e55d9da2 | **Slightly loosened, and not shown to be right.** The faults, the workload during them and all checks are the same, and every image is still read and deleted. But no seed runs snapshot commands during the applications' contention or the VM's completion any more, and nothing replaces that. Nobody has listed what filled seed 273's store: about 11 images of 32 data blocks explain a third of its 1,049 blocks. Merges that fall behind the deletions would look the same. The same commands run for 30 s before, so another seed can fill its store again. As strict would be the old workload on a store that is shown to hold it |
 | `CopyWithoutItsHeaderDoesNotBecomeTheDisk` cuts the power at the settlement, 13beded9 | Justified, and as strict for its subject. `move.settled` is counted after the commit and before the second wait for the floors, so the old stores are still accepted and only the header check keeps the source. An event replaces 20 ms, and both assertions are unchanged. Later cuts belong to `StoresWithoutTheActivationAreRefusedOnceTheSourceIsGone` |
 | `AStagedBlockIsNotLost` expects the read to succeed, d6f79c0d | Justified by K1362, and stricter: K242's `corruption` still fails it, and so does `unavailable`. It does not compare that read's bytes; `verify_blocks` reads the block again afterwards. It no longer covers the answer `pending` for a staged block that the joiner cannot send |
+
+## Sixth review
+
+Model-labelled verdicts on the changes since a249dce5, by a model that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| K980's expected failure became an ordering test | **Was looser:** a read that waited for 4,095 of 4,096 trims passed. It now may wait for 1,024, and failed 4 of 4 runs before the fix. The former bound of CPU time also counted the delays of the test's own process |
+| K983's expected failure became a unit test | **Was looser,** because no test measured a real host. The former test is back, and fails on release 0.3.0 |
+| The test of a new pair created one disk | **Was looser:** the host may not have known that pair yet. The ten creations are back |
+| K1010's VM reconnected only after the first move | **Lost the original case,** which is back as a parameter |
+| K971's test has 5 rounds instead of 100 | As strict: both cases deadlock on release 0.3.0, and they now compare the data |
+| The random operator excuses the layer limit | **Loosened for the open K1270,** which has an expected failure. It needs a deferred merge during that command, but of any disk or pair |
+| `ReadingASnapshotGetsNoHostFenced` and two others isolate their host instead of crashing it | **A changed expectation,** which is K1233's recorded cost: a crashed host is now awaited at once. `InspectedHost` asserts both rules, and the other assertions are the same |
+| K973, K985 and K1233 allow 50 s or 2,000 passes instead of 5 to 6 s | As strict for their subject, since the old waits had no end under the new settings. They assert no short time, and make one attempt instead of ten |
+| Hot blocks have a probability of 0.05, and exited openers 0.3 | Stricter than the default runs, which had neither. No option gives hot blocks their former 0.3 |
+| K947 and K949 expect a refusal instead of a resumption | Justified: the refusal is the fix, and both tests then complete the handover or the move |
+| K1120's two tests use libnbd, and K1451's a shared disk | Justified: the former cases are fixed, and have their own tests |
+| The export list must fail after a `target_timeout` of 3 s | Stricter, because it compares the error. The former 60 s hid the outage |
+| Two tests block the input by 512 reads; the migrations have 12 sources | As strict. One read no longer blocks it, and a source has one successor. The assertions are the same |
+| `PendingSnapshotOfACrashedHostDoesNotPreventAMove` accepts a published snapshot | Right, but a seed that publishes it does not test the fix |
+| `PipelinedTrims...` has more memory; two NBD tests wait for a state; `overwrite_with_skew` has a parameter | As strict. The first could not reach its count, and the default parameter draws the same numbers |
+| The other expected failures that became tests: K951, K965, K967 to K969, K972, K982, K1009, K1011, K1014, K1255, K1452, K1461 | As strict or stricter. K965, K969's move and K1009 make one attempt instead of ten, so a starved machine can miss their race |
+
+Four new tests could fail on a starved machine, by reading, and were corrected. A `detach` with a timeout of 300 ms is repeated until it has begun. `upgrade finalize` has no timeout of 1 s.
+K982's test has its long timeouts again, and K1240's waits for its event.

@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from harness import FENCEVOL, run_command, run_failing_command
+from harness import FENCEVOL, run_command, run_failing_command, wait_until
 from test_alert_inputs import is_alert_firing
 from test_safe_defaults import create_other_key
 from verifying_load import run_load
@@ -31,7 +31,8 @@ def test_events_and_an_alert_name_the_node_that_missed_the_last_step(cluster):
     key_path.write_text(key + create_other_key(cluster).read_text())
     skipped_node.restart_process()
     key_path.write_text(key)
-    assert [event["subject"] for event in cluster.list_events("second_key")] == [skipped_node.name]
+    events = wait_until(lambda: cluster.list_events("second_key"), "the event is listed")
+    assert [event["subject"] for event in events] == [skipped_node.name]
     alert = "FencevolKeyRotationUnfinished"
     options = {"minutes": 25 * 60, "metric_prefix": "fencevol_node_keys"}
     assert is_alert_firing(cluster, alert, node=skipped_node.name, **options)

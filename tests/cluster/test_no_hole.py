@@ -9,6 +9,7 @@ import pytest
 
 from clients import assert_same_bytes, open_disk, read_range, run_qemu_io
 from harness import GIB, KIB, MIB, run_command
+from slow_clusters import LONG_TIMEOUTS
 from store_damage import corrupt_blocks
 
 RESERVED_SIZE = 16 * MIB
@@ -94,7 +95,7 @@ def test_snapshot_deletion_keeps_a_reservation(cluster):
 # K982.
 def test_zeroing_overwrites_a_corrupt_block(unstarted_cluster):
     cluster = unstarted_cluster
-    cluster.start_cluster(settings=["target.cache_size=0"])
+    cluster.start_cluster(settings=[*LONG_TIMEOUTS, "target.cache_size=0"])
     disk = cluster.create_disk()
     run_qemu_io(cluster.hosts[0], disk, "write -P 7 0 4k", "flush", "write -P 1 1M 1M")
     cluster.hosts[0].stop_process()

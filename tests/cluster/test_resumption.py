@@ -343,11 +343,16 @@ def test_detach_of_a_named_disk_can_be_repeated(unstarted_cluster, fault, reason
     if reason == "--migrated":
         next_token = attach_disks(other_host, "--from", token, disk)
     run_qemu_io(other_host, disk, "read -P 1 0 4k")
+
+    def start_detach():
+        """Returns False if the timeout has expired before the host received the request."""
+        run_refused(host, "detach", reason, "--timeout", "300ms", token, disk)
+        return get_states(host, token)[disk] == "stale"
+
     for target in cluster.targets:
         target.pause_process()
     try:
-        run_refused(host, "detach", reason, "--timeout", "300ms", token, disk)
-        wait_until(lambda: get_states(host, token)[disk] == "stale", "the detach has begun")
+        wait_until(start_detach, "the detach has begun")
         host.kill_process() if fault == "crash" else host.pause_process()
     finally:
         for target in cluster.targets:

@@ -165,7 +165,7 @@ def test_old_nodes_are_refused_after_finalization(unstarted_cluster):
 
 
 def test_finalize_fails_if_no_node_has_the_new_release(cluster):
-    arguments = ["--config", cluster.config_path, "upgrade", "finalize", "--timeout", "1s"]
+    arguments = ["--config", cluster.config_path, "upgrade", "finalize"]
     result = run_command(NEXT_FENCEVOL, *arguments, check=False)
     assert result.returncode == 1
     assert "not every node supports wire version 7" in result.stderr

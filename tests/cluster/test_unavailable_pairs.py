@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import shutil
+import time
 
 import nbd
 import pytest
@@ -104,7 +105,9 @@ def test_disk_is_created_while_a_new_pair_has_not_started(unstarted_cluster):
     cluster.config_path.write_text(cluster.config_path.read_text() + tables)
     cluster.run_cli("format", "target-2", "target-3")
     cluster.run_cli("config", "apply")
-    cluster.run_cli("disk", "create", "vm", "--size", "1M", "--pair", 0)
+    for index in range(10):
+        cluster.run_cli("disk", "create", f"vm-{index}", "--size", "1M", "--pair", 0)
+        time.sleep(1)  # The host learns of the new pair by a heartbeat.
 
 
 def test_pair_that_is_down_keeps_its_names_after_a_format_of_the_monitors(unstarted_cluster):

@@ -9,6 +9,7 @@ import sys
 import time
 
 import nbd
+import pytest
 
 from attachments import attach_disks
 from clients import connect_handle, run_qemu_io
@@ -105,8 +106,9 @@ def test_clean_stop_during_the_commit_reserves_the_disk(unstarted_cluster):
     assert run_command(*command, check=False).returncode != 0
 
 
-def test_disk_of_a_plain_vm_moves_after_a_restart_of_its_host(unstarted_cluster):
-    """K1010. The first move precedes the VM's reconnect."""
+@pytest.mark.parametrize("has_reconnected", [False, True])
+def test_disk_of_a_plain_vm_moves_after_a_restart_of_its_host(unstarted_cluster, has_reconnected):
+    """K1010. The VM reconnects at its next request, before or after the first move."""
     cluster = unstarted_cluster
     cluster.start_cluster(host_count=1, pair_count=2, settings=LONG_TIMEOUTS)
     host = cluster.hosts[0]
@@ -115,6 +117,8 @@ def test_disk_of_a_plain_vm_moves_after_a_restart_of_its_host(unstarted_cluster)
         assert vm.run_request("write -f -P 1 0 4k")
         host.restart_process()
         cluster.run_cli("wait")
+        if has_reconnected:
+            assert vm.run_request("write -f -P 1 0 4k")
         for pattern in (1, 2, 3):
             cluster.run_cli("disk", "move", "vm", "--pair", pattern % 2)
             assert "is open" in cluster.try_cli("disk", "delete", "vm").stderr
