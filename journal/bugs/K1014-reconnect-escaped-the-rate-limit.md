@@ -6,3 +6,4 @@
 - **Fix.** The host keeps the throttle of a closed disk until its debt is repaid.
 - **Cost.** One timer for each such disk. The debt still ends with the host's epoch in that pair, which an idle host leaves after 60 s.
 - **Test.** `test_debt_outlasts_the_last_connection`.
+- **Open.** That end of the debt has the expected failure `test_debt_outlasts_the_hosts_leave_of_an_idle_pair`.

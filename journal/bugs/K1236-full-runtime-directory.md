@@ -7,4 +7,4 @@
 - **Rejected.** Keeping the chunks, and marking only the missing entries. The log would keep the directory full, and the registry could not grow.
 - **Cost.** One counter update for each entry.
 - **What remains.** A crash during the suspension has lost writes, and nothing says whose. A host that is fenced with a client's unflushed writes has lost those too, so that refusal is correct.
-- **Test.** `test_log_resumes_after_a_write_that_did_not_fit`.
+- **Test.** `test_log_resumes_after_a_write_that_did_not_fit`. The expected failure is `test_idle_attachment_resumes_after_a_crash_with_a_suspended_log`.

@@ -6,3 +6,4 @@
 - **Fix.** `MetadataStore::acquire_lock()` withdraws the request once the caller has gone or the host stops. Every wait for a maintenance, creation, departure or recovery lock uses it. See [the rule](../cancelled-waits.md).
 - **Cost.** One timer for each such lock. No request of a client takes one, except the first after a rollback.
 - **Tests.** `LongMerge.WaitingCommandsDoNotDelayACleanStop` and `WaitEndsWithItsCaller`.
+- **Open.** By reading, the waits for open, layer, scan and claim locks still take no cancellation. That has no test.

@@ -445,11 +445,11 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1176](K1176-force-undoes-a-growth.md): After `force` had undone a growth, the next growth exposed its writes
 - [K1100](K1100-large-pages-zero-neighboring-buffers.md): With pages above 4 KiB, a shrinking cache could zero dirty buffers
 - [K965](K965-move-waits-for-its-own-client.md): A move deadlocked with a client whose opener had exited
-- [K967](K967-lock-wait-delays-a-stop.md): A wait for a lock delayed a clean stop by 60 s
+- [K967](K967-lock-wait-delays-a-stop.md): A wait for a lock delayed a clean stop by 60 s (partly open)
 - [K968](K968-idle-leave.md): Leaving an idle pair blocked opens, and turned a lossless `force` into a rollback
 - [K969](K969-outage-reaches-other-pairs.md): One pair's outage reached the others (partly open)
 - [K1255](K1255-long-lock-blocks-other-disks.md): A move or merge blocked the commands of other disks
-- [K1009](K1009-stop-in-a-move-reserves-nothing.md): A clean stop during a move left the disk unreserved
+- [K1009](K1009-stop-in-a-move-reserves-nothing.md): A clean stop during a move left the disk unreserved (partly open)
 - [K1010](K1010-moves-beside-unusual-clients.md): A disk could not move after a restart, and a stalled reader paused its writer
 - [K1260](K1260-leftovers-of-a-crash.md): A crash during a move or a snapshot blocked later commands
 - [K1540](K1540-detach-blocks-its-token.md): A detach that waited for a pair blocked the token's other disks
@@ -527,7 +527,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1021](K1021-slow-target-beside-a-busy-peer.md): The scenario `target-slow` can wait for an exclusion that no rule promises
 - [K1219](K1219-stopped-clock.md): A host whose clock has stopped serves outdated cached reads (open)
 - [K1242](K1242-broken-connection-or-late-restore.md): A broken connection of a shared disk, or a late restore, is refused (open)
-- [K1236](K1236-full-runtime-directory.md): One full runtime directory made every later crash fatal
+- [K1236](K1236-full-runtime-directory.md): One full runtime directory made every later crash fatal (partly open)
 - [K1246](K1246-checkers-excuse-errors.md): The checkers excuse errors without their cause
 - [K1226](K1226-torn-copy-of-a-shared-disk.md): A copy of a shared disk is of no single instant
 - [K1247](K1247-unexplained-failure-of-the-long-run.md): `test_long_run[operator_actions-4]` failed twice (open)
@@ -561,13 +561,13 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K982](K982-zeroing-read-the-old-blocks.md): Zeroing with `NO_HOLE` read the old blocks
 - [K1530](K1530-direct-writes-had-no-budget.md): Direct writes copied their data without a budget
 - [K983](K983-successor-flushes-leaked-memory.md): A successor's flushes leaked memory on both hosts
-- [K1014](K1014-reconnect-escaped-the-rate-limit.md): A client escaped its rate limit by reconnecting
+- [K1014](K1014-reconnect-escaped-the-rate-limit.md): A client escaped its rate limit by reconnecting (partly open)
 - [K1262](K1262-core-dumps-contained-the-key.md): Core dumps contained the key
 - [K1240](K1240-old-key-was-invisible.md): Nothing showed that a node still accepted an old key
 - [K983](K983-bitmap-replies-exceeded-their-charge.md): Unread bitmap replies exceeded the host's memory
 - [K1531](K1531-short-requests-and-zeroings-were-undercharged.md): Short requests and zeroings were charged too little
 - [K1259](K1259-zeroings-outlived-their-client.md): The zeroings of an exited client delayed its disk's deletion
-- [K971](K971-deadlock-behind-a-blocking-proxy.md): A connection deadlocked behind `socat -b 262144`
+- [K971](K971-deadlock-behind-a-blocking-proxy.md): A connection deadlocked behind `socat -b 262144` (partly open)
 - [K1532](K1532-malformed-query-replies-aborted-a-host.md): Two more malformed replies aborted a host
 - [K972](K972-monitor-changes-cannot-finish.md): A change of monitors could not finish, or a host could not follow it
 - [K1011](K1011-wait-misses-a-pair.md): `wait` and the alerts missed a host that cannot reach one pair
@@ -581,6 +581,11 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1230](K1230-fence-waits-for-a-lost-block.md): A fence waits for a corrupt block, or for the second copy (open)
 - [K1520](K1520-delays-at-the-limits.md): At the limits of connections and attachments, a neighbor waits over 100 ms (open)
 - [K1521](K1521-memory-of-connections-and-attachments.md): Thousands of connections or attachments exceed a host's sizing (open)
+- [K1495](K1495-immediate-save-is-never-restored.md): A save directly after a start or restore is never restored (open)
+- [K1550](K1550-virsh-migrate-died-of-sigpipe.md): `virsh migrate` died of SIGPIPE in two tests (open)
+- [K1610](K1610-debian-shutdown-test-timed-out.md): The Debian test of a poweroff timed out once (open)
+- [K1611](K1611-buffers-outside-the-budgets.md): Two kinds of buffer have no bound on their sum (open)
+- [K1612](K1612-unconfirmed-leads.md): Leads of the testers that nobody has confirmed (open)
 - [K1533](K1533-concurrent-transfers-exceeded-the-host-memory.md): Concurrent exports and imports exceeded the host's memory
 - [K1570](K1570-reformatted-monitors-hide-a-pair.md): After another `format` of the monitors, a pair that was down counted as empty
 - [K1571](K1571-busy-reader-prevents-a-move.md): A disk could not move beside a busy reader
