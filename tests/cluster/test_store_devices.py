@@ -267,6 +267,22 @@ def test_store_with_a_reflink_copy_or_snapshot_is_unshared(unstarted_cluster, mo
     assert not has_shared_extents(mounted_store)
 
 
+# K1008.
+@pytest.mark.parametrize("mounted_store", ["xfs"], indirect=True)
+def test_store_opens_and_grows_if_only_the_missing_space_is_free(unstarted_cluster, mounted_store):
+    cluster, directory = unstarted_cluster, mounted_store.parent
+    disk = create_written_disk(cluster)
+    stop_second_target(cluster)
+    filler_size = shutil.disk_usage(directory).free - 24 * MIB
+    run_command("fallocate", "--length", filler_size, directory / "filler")
+    run_command("fallocate", "--dig-holes", "--offset", 56 * MIB, mounted_store)
+    cluster.replace_config_text('store_size = "64M"', 'store_size = "80M"')
+    cluster.run_cli("target", "grow", "target-1")
+    cluster.targets[1].start_process()
+    assert_written_disk_is_intact(cluster, disk)
+    assert mounted_store.stat().st_blocks * 512 >= 80 * MIB
+
+
 @pytest.mark.parametrize("mounted_store", ["btrfs"], indirect=True)
 def test_copy_on_write_store_is_refused_until_it_is_converted(unstarted_cluster, mounted_store):
     def replace_with_copy():

@@ -28,6 +28,9 @@ struct FileAllocation {
   uint64_t allocated_size = 0;  // Includes the shared ranges.
   uint64_t shared_size = 0;
   std::vector<FileRange> shared_ranges;
+  // Ascending. With the range from `allocated_end` on, they cover every hole.
+  std::vector<FileRange> holes;
+  uint64_t allocated_end = 0;
 };
 
 Status check_overwrites_in_place(const FileDescriptor& file, const std::string& path,
@@ -84,7 +87,10 @@ Result<FileAllocation> read_allocation(const FileDescriptor& file, const std::st
         allocation.shared_size += range.end - range.offset;
         allocation.shared_ranges.push_back(range);
       }
-      offset = range.end;
+      if (range.offset > offset) {
+        allocation.holes.push_back({offset, range.offset});
+      }
+      allocation.allocated_end = offset = range.end;
     }
   }
   return allocation;
@@ -107,11 +113,23 @@ Status rewrite_range(const FileDescriptor& file, const std::string& path, FileRa
   return {};
 }
 
+// It names only the holes, because XFS needs free space even for a range that is allocated already.
 Status allocate_space(const FileDescriptor& file, const std::string& path, uint64_t size,
-                      const FileAllocation& allocation) {
-  if (const int error_number =
-          allocation.allocated_size < size ? allocate_file_space(file, size) : 0) {
-    return make_system_error(fmt::format("cannot allocate {} bytes for", size), path, error_number);
+                      FileAllocation allocation) {
+  if (allocation.allocated_end < size && allocation.allocated_size < size) {
+    allocation.holes.push_back({allocation.allocated_end, size});
+  }
+  for (const FileRange& hole : allocation.holes) {
+    const uint64_t length = hole.end - hole.offset;
+    if (TEMP_FAILURE_RETRY(::fallocate(file.get(), 0, static_cast<off_t>(hole.offset),
+                                       static_cast<off_t>(length))) == 0) {
+      continue;
+    }
+    if (const int error_number =
+            errno == EOPNOTSUPP ? allocate_file_space(file, hole.end) : errno) {
+      return make_system_error(fmt::format("cannot allocate {} bytes for", length), path,
+                               error_number);
+    }
   }
   if (allocation.shared_size != 0) {
     log_info("copying {} that {} shares with a reflink copy or a snapshot",

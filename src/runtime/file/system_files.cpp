@@ -79,13 +79,17 @@ Status check_sector_size(const FileDescriptor& file, const std::string& path) {
   return {};
 }
 
-// A file system that cannot preallocate gets a sparse file.
-Status allocate_file(const FileDescriptor& file, const std::string& path, uint64_t size) {
-  const auto length = static_cast<off_t>(size);
-  if (size != 0 && TEMP_FAILURE_RETRY(::fallocate(file.get(), 0, 0, length)) != 0 &&
-      (errno != EOPNOTSUPP || ::ftruncate(file.get(), length) != 0)) {
+// Allocates [begin, size); XFS needs free space even for a range that is allocated already. A file
+// system that cannot preallocate gets a sparse file.
+Status allocate_file(const FileDescriptor& file, const std::string& path, uint64_t begin,
+                     uint64_t size) {
+  const auto offset = static_cast<off_t>(begin);
+  const auto end = static_cast<off_t>(size);
+  if (offset < end && TEMP_FAILURE_RETRY(::fallocate(file.get(), 0, offset, end - offset)) != 0 &&
+      (errno != EOPNOTSUPP || ::ftruncate(file.get(), end) != 0)) {
     const int error_number = errno;
-    return make_system_error(fmt::format("cannot allocate {} bytes for", size), path, error_number);
+    return make_system_error(fmt::format("cannot allocate {} bytes for", size - begin), path,
+                             error_number);
   }
   if (::fsync(file.get()) != 0) {
     return make_system_error("cannot sync", path);
@@ -156,7 +160,7 @@ Status create_zeroed_file(const std::string& path, uint64_t size) {
                       .and_then([&] { return create_fresh_file(partial_path); })
                       .and_then([&](const FileDescriptor& file) {
                         return disable_copy_on_write(file, path).and_then([&] {
-                          return allocate_file(file, path, size);
+                          return allocate_file(file, path, 0, size);
                         });
                       })
                       .and_then([&] { return rename_exclusively(partial_path, path); });
@@ -172,12 +176,12 @@ Status remove_file_durably(const std::string& path) {
 }
 
 Status extend_file(const std::string& path, uint64_t size) {
-  return get_file_size(path)
-      .and_then([&](uint64_t old_size) {
-        return check_free_space(path, size - std::min(size, old_size));
-      })
-      .and_then([&] { return open_descriptor(path, O_WRONLY); })
-      .and_then([&](const FileDescriptor& file) { return allocate_file(file, path, size); });
+  return get_file_size(path).and_then([&](uint64_t old_size) {
+    return check_free_space(path, size - std::min(size, old_size))
+        .and_then([&] { return open_descriptor(path, O_WRONLY); })
+        .and_then(
+            [&](const FileDescriptor& file) { return allocate_file(file, path, old_size, size); });
+  });
 }
 
 Result<uint64_t> get_file_size(const std::string& path) {
