@@ -8,6 +8,7 @@
 #include "cli/commands/snapshot_stream.h"
 #include "cli/host_requests.h"
 #include "host/disk/catalog/disk_name.h"
+#include "host/disk/layers/layer_reader.h"
 #include "runtime/loop/concurrency.h"
 
 namespace fencevol {
@@ -15,6 +16,9 @@ namespace {
 
 // Reading this many zeros costs about as much as another request.
 constexpr uint64_t max_bridged_hole_size = 16 * kibibyte;
+// Far more than the extents that the workers of an export have in flight.
+constexpr size_t max_pending_extent_count = 1024;
+static_assert(extent_size <= max_transfer_length);
 
 std::vector<AllocationRun> bridge_short_holes(const std::vector<AllocationRun>& runs) {
   std::vector<AllocationRun> bridged_runs;
@@ -159,6 +163,11 @@ class StreamImport : public DiskTransfer {
       status = status_;
     }
     if (status) {
+      status = co_await for_each_index(pending_zeros_.size(), worker_count, [this](uint64_t) {
+        return zero_pending_blocks(pending_zeros_.begin()->first);
+      });
+    }
+    if (status) {
       position_ = size_;
       status = co_await run_command(TransferFlush{});
     }
@@ -194,13 +203,42 @@ class StreamImport : public DiskTransfer {
       co_return co_await write_runs(write->offset, write->data, runs);
     }
     if (const auto* zeros = std::get_if<StreamZeros>(&record)) {
-      co_return co_await run_command(TransferZero{zeros->offset, zeros->length});
+      co_return co_await import_zeros(*zeros);
     }
     co_return make_error(ErrorCode::corruption, "the stream has a second header");
   }
 
+  // The zeroing of a whole extent takes no space, whereas that of a part stores blocks of zeros
+  // above the base. A stream has an extent in several records, in any order.
+  Task<Status> import_zeros(StreamZeros zeros) {
+    const uint32_t offset = zeros.offset % extent_size;
+    if (zeros.length == 0 || (offset | zeros.length) % block_size != 0 ||
+        zeros.length > extent_size - offset) {
+      co_return co_await run_command(TransferZero{zeros.offset, zeros.length});
+    }
+    const uint64_t extent = zeros.offset / extent_size;
+    if ((pending_zeros_[extent] |= BlockMask::make_covering(offset, zeros.length)) ==
+        BlockMask::make_full()) {
+      co_return co_await zero_pending_blocks(extent);
+    }
+    if (pending_zeros_.size() > max_pending_extent_count) {
+      co_return co_await zero_pending_blocks(pending_zeros_.begin()->first);
+    }
+    co_return co_await keep_session_alive();
+  }
+
+  Task<Status> zero_pending_blocks(uint64_t extent) {
+    std::vector<Task<Status>> tasks;
+    for_each_block_run(
+        pending_zeros_.extract(extent).mapped(), {0, extent_size}, [&](ByteRange run) {
+          tasks.push_back(run_command(TransferZero{extent * extent_size + run.offset, run.length}));
+        });
+    return run_concurrently(std::move(tasks), /*concurrency=*/1);
+  }
+
   StreamReader& reader_;
-  Status status_;  // The first failure of any worker.
+  std::map<uint64_t, BlockMask> pending_zeros_;  // By extent.
+  Status status_;                                // The first failure of any worker.
 };
 
 Task<Status> import_full_stream(AdminContext context, StreamImport& transfer, StreamHeader header,
