@@ -73,6 +73,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [snapshot-catalog](snapshot-catalog.md): Snapshots and clones in the catalog, and merging layers
 - [request-dependencies](request-dependencies.md): Committing the metadata that a request or a merge relies on, whoever changed it
 - [giving-up-copies](giving-up-copies.md): The evidence on which a merge or a move frees its source
+- [returning-space](returning-space.md): Freeing trims and deleted templates, and the space that a copy may take
 - [snapshot-streams](snapshot-streams.md): Streams of snapshots, atomic imports, and what a backup costs the fleet
 - [disk-images](disk-images.md): Import, export and rename
 - [stale-clients](stale-clients.md): Recognizing the clients that lost writes

@@ -21,7 +21,7 @@ A monitor whose drive stalls keeps an accepted view uncommitted, so the confirma
 ends after a quarter of `fence_timeout`, and the merge waits without them before it tries again.
 
 A deferred merge is not stored. Its host repeats it once the pair is redundant, and after that host's epoch the usual cleanup finds it.
-Extents that only move to the child's map, or that a trim hides, are merged in a degraded pair too.
+Extents that only move to the child's map, or that a trim hides and has unmapped, are merged in a degraded pair too.
 
 ## Moves
 

@@ -5,5 +5,4 @@
 - **Cause.** The merge copied the blocks of the cached mask, in which a reserved block that has been read is a hole.
 - **Fix.** A merge into a disk's head also asks the primary for the mask, as a move does, and copies reserved blocks as zeros.
 - **Cost.** One round trip for each copied extent.
-- **Open.** A merge or a move can still take the last space from other disks while it holds both copies.
 - **Test.** `test_snapshot_deletion_keeps_a_reservation`.

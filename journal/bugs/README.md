@@ -454,6 +454,11 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1260](K1260-leftovers-of-a-crash.md): A crash during a move or a snapshot blocked later commands
 - [K1540](K1540-detach-blocks-its-token.md): A detach that waited for a pair blocked the token's other disks
 - [K966](K966-bitmap-query-deadlocks-a-deletion.md): An abandoned bitmap query deadlocked `snapshot delete` and `disk rename`
+- [K1004](K1004-trims-kept-their-space.md): Trims under a snapshot, and imported trims, never freed their space
+- [K1005](K1005-deleted-templates-kept-their-layers.md): After 31 restores by clone, a disk could have no snapshot
+- [K1006](K1006-copies-took-the-last-space.md): A move or a merge gave other disks `ENOSPC`
+- [K1007](K1007-map-blocks-are-not-freed.md): Deleted disks keep their map blocks (open)
+- [K1008](K1008-xfs-store-could-not-grow.md): On XFS, a store could not grow or open although the space was free
 - [K1006](K1006-merge-drops-a-reservation.md): A snapshot's deletion dropped a `NO_HOLE` reservation
 - [K984](K984-deletions-exceed-the-host-memory.md): Concurrent snapshot deletions exceeded the host's memory
 - [K938](K938-unread-reply-of-an-unknown-proxy.md): Behind an unlisted proxy, an attachment repeats a write over a newer one
@@ -541,7 +546,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K830](K830-blank-joiner-stalls-all-writes.md): The resync of a blank drive stalled all writes
 - [K1430](K1430-paused-joiner-slows-all-writers.md): A pause of a joiner gave every writer the lowest rate
 - [K1350](K1350-crash-during-a-detach.md): A crash during `detach --migrated` or `--saved` defeats its repetition
-- [K1371](K1371-rolled-back-trim-exposes-the-snapshot.md): After `force`, a trimmed extent can read as its snapshot (open)
+- [K1371](K1371-rolled-back-trim-exposes-the-snapshot.md): After `force`, a trimmed extent read as its snapshot
 - [K730](K730-overload-excludes-running-targets.md): An overload gets running targets excluded and hosts fenced (partly open)
 - [K833](K833-concurrent-creations-time-out.md): Concurrent `disk create` commands time out (open)
 - [K1400](K1400-reconnect-counts-as-an-exit.md): A target that replaced its connections to the monitors counted as exited

@@ -1,14 +1,13 @@
-"""Space is not freed, or is taken from other disks."""
+"""Space is not freed, or not reserved."""
 
 import nbd
 import pytest
 
-from clients import connect_handle, open_disk, run_qemu_io
-from harness import GIB, KIB, MIB, wait_until
+from clients import open_disk
+from harness import GIB, MIB, wait_until
 from known_bug import BLOCK_SIZE, expect_bug, is_true_within, report_bug_if
-from slow_clusters import LONG_TIMEOUTS, MAX_ATTEMPT_COUNT, start_command
+from slow_clusters import LONG_TIMEOUTS
 from test_disk_moves import get_live_bytes
-from test_snapshot_streams import export_stream, import_stream
 
 DATA_SIZE = 4 * MIB
 
@@ -27,69 +26,6 @@ def wait_for_live_bytes(cluster, size):
 def report_bug_unless_freed(cluster):
     is_freed = is_true_within(lambda: get_live_bytes(cluster, 0) < DATA_SIZE // 2, timeout=3)
     report_bug_if(not is_freed, f"live_bytes={get_live_bytes(cluster, 0)} without any data")
-
-
-def create_written_snapshot(cluster):
-    cluster.run_cli("disk", "create", "vm", "--size", DATA_SIZE)
-    run_qemu_io(cluster.hosts[0], "vm", f"write -P 1 0 {DATA_SIZE}")
-    cluster.run_cli("snapshot", "create", "vm@first")
-    wait_for_live_bytes(cluster, DATA_SIZE)
-
-
-@expect_bug("K1004")
-def test_partial_trim_under_a_snapshot_is_freed_with_the_snapshot(cluster):
-    create_written_snapshot(cluster)
-    with open_disk(cluster.hosts[0], "vm") as handle:
-        for offset in range(0, DATA_SIZE, MIB):
-            handle.trim(MIB - BLOCK_SIZE, offset + BLOCK_SIZE)
-    cluster.run_cli("snapshot", "delete", "vm@first")
-    report_bug_unless_freed(cluster)
-
-
-@expect_bug("K1004")
-def test_incremental_import_frees_trimmed_extents(cluster):
-    create_written_snapshot(cluster)
-    assert import_stream(cluster, "copy", export_stream(cluster, "vm@first")) is None
-    run_qemu_io(cluster.hosts[0], "vm", f"discard 0 {DATA_SIZE}")
-    cluster.run_cli("snapshot", "create", "vm@second")
-    stream = export_stream(cluster, "vm@second", "--since", "first")
-    assert import_stream(cluster, "copy", stream) is None
-    cluster.run_cli("snapshot", "delete", "vm@first", "copy@first")
-    report_bug_unless_freed(cluster)
-
-
-@expect_bug("K1005")
-def test_disk_has_a_snapshot_after_many_restores_by_clone(cluster):
-    cluster.run_cli("disk", "create", "vm-0", "--size", "1M")
-    for index in range(33):
-        result = cluster.try_cli("snapshot", "create", f"vm-{index}@backup")
-        report_bug_if("maximum of 32 layers" in result.stderr, result.stderr)
-        cluster.run_cli("disk", "clone", f"vm-{index}@backup", f"vm-{index + 1}")
-        cluster.run_cli("snapshot", "delete", f"vm-{index}@backup")
-        cluster.run_cli("disk", "delete", f"vm-{index}")
-
-
-@expect_bug("K1006")
-def test_move_that_does_not_fit_leaves_space_for_other_disks(unstarted_cluster):
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1, pair_count=2, settings=LONG_TIMEOUTS)
-    host = cluster.hosts[0]
-    size = cluster.get_node_status(cluster.targets[0])["data_capacity_bytes"] * 2 // 3 // MIB * MIB
-    for pair, disk in enumerate(["large", "other"]):
-        cluster.run_cli("disk", "create", disk, "--size", size + MIB, "--pair", pair)
-        run_qemu_io(host, disk, f"write -P 1 0 {size}")
-    handle = connect_handle(host, "other")
-    arguments = ["--config", cluster.config_path, "disk", "move", "large", "--pair", 1]
-    for _ in range(3 * MAX_ATTEMPT_COUNT):
-        with start_command(*arguments) as move:
-            while move.poll() is None:
-                try:
-                    handle.pwrite(b"\2" * (MIB - 4 * KIB), size, nbd.CMD_FLAG_FUA)
-                except nbd.Error as error:
-                    report_bug_if(error.errno == "ENOSPC", "the move has taken all free space")
-                    raise
-                handle.trim(MIB, size, nbd.CMD_FLAG_FUA)
-        assert move.returncode != 0
 
 
 @expect_bug("K1007")

@@ -9,6 +9,7 @@
 #include "cli/host_requests.h"
 #include "cli/pair_set.h"
 #include "cluster/name_messages.h"
+#include "host/disk/allocation/background_space.h"
 #include "host/disk/catalog/disk_name.h"
 #include "runtime/loop/concurrency.h"
 
@@ -103,14 +104,12 @@ Task<Result<PairIndex>> select_destination(const PairSet& pairs, PairIndex sourc
                          "the disks need a destination other than pair {} that is not closed",
                          source);
   }
-  if (usage.capacity_bytes != 0 &&
-      usage.live_bytes + source_usage.live_bytes > usage.capacity_bytes) {
+  const uint64_t free_bytes = compute_background_space(usage.capacity_bytes, usage.live_bytes);
+  if (usage.capacity_bytes != 0 && source_usage.live_bytes > free_bytes) {
     co_return make_error(
         ErrorCode::no_space,
         "pair {} stores {}, but pair {} has only {} free; move some disks elsewhere first", source,
-        format_rounded_size(source_usage.live_bytes), destination,
-        format_rounded_size(usage.capacity_bytes -
-                            std::min(usage.live_bytes, usage.capacity_bytes)));
+        format_rounded_size(source_usage.live_bytes), destination, format_rounded_size(free_bytes));
   }
   co_return destination;
 }

@@ -72,7 +72,15 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
   HostIdentity get_identity() const override { return identity_; }
   const View& get_view() const override { return *view_; }
   uint64_t get_data_capacity() const override {
-    return shards_[to_integer(metadata_shard)]->get_session().get_data_capacity();
+    // The growth of a store renews only the sessions of the shards whose primary is its target.
+    uint64_t capacity = shards_[to_integer(metadata_shard)]->get_session().get_data_capacity();
+    for (const auto& shard : shards_) {
+      if (const uint64_t reported = shard->get_session().get_data_capacity();
+          reported != UINT64_MAX) {
+        capacity = std::max(capacity, reported);
+      }
+    }
+    return capacity;
   }
 
   void set_view(ViewPointer view) override {

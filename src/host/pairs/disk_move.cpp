@@ -3,6 +3,7 @@
 #include "base/backoff.h"
 #include "base/check.h"
 #include "base/counters.h"
+#include "base/units.h"
 #include "host/disk/move/change_tracker.h"
 #include "host/disk/redundancy.h"
 #include "host/pairs/request_router.h"
@@ -264,16 +265,58 @@ Task<Status> DiskMove::copy_ranges(std::vector<DiskRange> ranges, bool is_first_
     co_return forward_error(chunks);
   }
   std::erase_if(*chunks, [=](const MoveChunk& chunk) { return chunk.is_hole && is_first_pass; });
+  if (is_first_pass) {
+    chunks = co_await source_.run_task(&MoveSide::measure_chunks, std::move(*chunks));
+    if (!chunks) {
+      co_return forward_error(chunks);
+    }
+  }
+  uint64_t remaining_bytes = 0;
   for (const MoveChunk& chunk : *chunks) {
     progress_.total_bytes += chunk.is_hole ? 0 : chunk.range.length;
+    remaining_bytes += chunk.stored_bytes;
   }
-  Status status = co_await for_each_index(
-      chunks->size(), is_first_pass ? first_pass_concurrency : later_pass_concurrency,
-      [&](uint64_t index) { return copy_chunk((*chunks)[index], is_first_pass); });
-  if (!status) {
-    co_return status;
+  Status status;
+  size_t begin = 0;
+  do {
+    // A later pass mostly overwrites its own blocks. The pause copies too little to need a check.
+    if (remaining_bytes > space_allowance_ && !pause_start_) {
+      status = co_await ensure_space(is_first_pass ? remaining_bytes : block_size);
+    }
+    size_t end = begin;
+    for (; status && end < chunks->size(); ++end) {
+      const uint64_t size = (*chunks)[end].stored_bytes;
+      if (size > space_allowance_ && end != begin && !pause_start_) {
+        break;
+      }
+      space_allowance_ = subtract_saturating(space_allowance_, size);
+      remaining_bytes -= size;
+    }
+    if (status) {
+      status = co_await for_each_index(
+          end - begin, is_first_pass ? first_pass_concurrency : later_pass_concurrency,
+          [&](uint64_t index) { return copy_chunk((*chunks)[begin + index], is_first_pass); });
+    }
+    if (status) {
+      status = co_await destination_.run_task(&MoveSide::flush_writes);
+    }
+    begin = end;
+  } while (status && begin < chunks->size());
+  co_return status;
+}
+
+// I27: clients and other moves take space too, so the check is repeated during the copy.
+Task<Status> DiskMove::ensure_space(uint64_t needed_bytes) {
+  const Result<uint64_t> size = co_await destination_.run_task(&MoveSide::measure_space);
+  if (size && *size < needed_bytes) {
+    increment_counter<"move.lacks_space">();
+    co_return make_error(ErrorCode::no_space,
+                         "pair {} has no space for its copy, which needs {} more; {} is available",
+                         entry_.move->destination, format_rounded_size(needed_bytes),
+                         format_rounded_size(*size));
   }
-  co_return co_await destination_.run_task(&MoveSide::flush_writes);
+  co_return size.map(
+      [this](uint64_t bytes) { space_allowance_ = bytes / background_space_divisor; });
 }
 
 Task<Status> DiskMove::copy_chunk(MoveChunk chunk, bool is_first_pass) {

@@ -42,6 +42,8 @@ class DiskMove {
   Task<Result<bool>> try_copy_remainder(Duration timeout);
   Task<Status> copy_changes();
   Task<Status> copy_ranges(std::vector<DiskRange> ranges, bool is_first_pass);
+  // Raises `space_allowance_`, or fails unless `needed_bytes` fit into the destination.
+  Task<Status> ensure_space(uint64_t needed_bytes);
   Task<Status> copy_chunk(MoveChunk chunk, bool is_first_pass);
   Task<Status> copy_header();
   Task<Status> switch_pair();
@@ -60,7 +62,8 @@ class DiskMove {
   Supervisor supervise_;
   CatalogEntry entry_;  // In the source.
   uint64_t destination_id_ = 0;
-  OpenHistory history_;  // As of the copied header.
+  uint64_t space_allowance_ = 0;  // The bytes that may be copied before the next ensure_space().
+  OpenHistory history_;           // As of the copied header.
   std::optional<nbd::ClientTransfer> clients_;
   std::optional<TimePoint> pause_start_;  // Set while the clients are paused.
   bool has_clients_ = false;

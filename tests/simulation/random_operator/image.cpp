@@ -17,11 +17,6 @@ void Image::start_write(uint64_t offset, uint64_t length, uint32_t value) {
   for (const ContentWatch& watch : list_watches()) {
     add_write(*watch);
   }
-  // K1371: the rollback of such a trim can expose the data of an older layer.
-  if (outage_watch && length == extent_size) {
-    outage_watch->saved.record_write(offset, length, SnapshotModel::any_value,
-                                     /*is_certain=*/false);
-  }
 }
 
 void Image::discard_unsaved_writes() {

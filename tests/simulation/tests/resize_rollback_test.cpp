@@ -1,7 +1,6 @@
 // A rollback keeps the metadata of a resize or a merge, and loses the data that was written with
 // it.
 #include "host/host_admin.h"
-#include "known_bugs/known_bug.h"
 #include "simulation/tests/scenario.h"
 
 namespace fencevol {
@@ -106,8 +105,8 @@ TEST_F(ResizeRollback, SnapshotDeletionBeforeItUndoesNoEarlierWrite) {
   EXPECT_EQ(read_block(open_client(1), 0), value);
 }
 
+// K1371.
 TEST_F(ResizeRollback, TrimUnderASnapshotIsKeptOrLost) {
-  const CellValue snapshot_value = read_block(open_client(0), 0);
   run_command(CreateSnapshotsRequest{{history.disks[disk].name + "@old"}});
   Client& writer = open_client(0);
   const CellValue value = save_blocks(writer, 0);
@@ -118,9 +117,7 @@ TEST_F(ResizeRollback, TrimUnderASnapshotIsKeptOrLost) {
   ASSERT_EQ(run_request(writer, OperationKind::flush), Outcome::success);
   force_second_target_with_new_data();
   const CellValue actual = read_block(open_client(1), 0);
-  history.operations.pop_back();  // The checkers would report it too.
-  ASSERT_TRUE(actual == value || actual == zero_value || actual == snapshot_value);
-  expect_bug("K1371", actual == snapshot_value, "the block has the snapshot's content");
+  EXPECT_TRUE(actual == value || actual == zero_value) << actual;
 }
 
 }  // namespace

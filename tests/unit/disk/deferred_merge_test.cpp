@@ -19,14 +19,6 @@ class DeferredMerge : public testing::TestWithParam<bool>, public SnapshotCluste
     simulator.run_for(10s);  // The cleanups of the hosts' start end.
   }
 
-  void set_second_target_in_sync(bool is_in_sync) {
-    view.targets.resize(2, {"target-1"});
-    ShardEntry& entry = view.shards.back();
-    entry.replicas = {TargetId{0}, TargetId{1}};
-    entry.in_sync = is_in_sync ? entry.replicas : std::vector{TargetId{0}};
-    publish_view();
-  }
-
   void expect_layer_count(uint32_t layer_count) {
     simulator.run_for(10s);
     EXPECT_EQ(describe_disk("a").layer_count, layer_count);

@@ -70,6 +70,14 @@ class WithSnapshots : public Cluster {
     destroy_handle(host, handle);
   }
 
+  void set_second_target_in_sync(bool is_in_sync) {
+    this->view.targets.resize(2, {"target-1"});
+    ShardEntry& entry = this->view.shards.back();
+    entry.replicas = {TargetId{0}, TargetId{1}};
+    entry.in_sync = is_in_sync ? entry.replicas : std::vector{TargetId{0}};
+    this->publish_view();
+  }
+
   void destroy_handle(size_t host, DiskHandle& handle) {
     this->close_disk(handle);
     this->hosts[host]->handles.remove_if([&](const auto& other) { return other.get() == &handle; });

@@ -111,7 +111,7 @@ TEST_F(SnapshotTest, AClonesTemplateOutlivesItsNames) {
     EXPECT_TRUE(delete_disk(0, name));
   }
   EXPECT_EQ(read_disk("d"), (Values{1, 3, 1}));
-  EXPECT_EQ(count_data_blocks(), 4);
+  EXPECT_EQ(count_data_blocks(), 3);
   expect_deletion_of_all_frees_everything();
 }
 
@@ -266,8 +266,9 @@ class SnapshotRepairTest : public SnapshotFixture<RepairFixture> {
     return contents;
   }
 
-  // The clone "b" is the only reader of the layer of "a@1".
+  // The clone "b" is the only reader of the layer of "a@1". The degraded pair defers their merge.
   uint64_t replace_template_by_clone() {
+    set_second_target_in_sync(false);
     EXPECT_TRUE(clone_snapshot(0, "a@1", {"b"}));
     EXPECT_TRUE(delete_snapshots(0, {"a@1"}));
     EXPECT_TRUE(delete_disk(0, "a"));

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/counters.h"
+#include "host/disk/redundancy.h"
 #include "host/disk/repair/lost_data.h"
 #include "runtime/loop/concurrency.h"
 #include "runtime/loop/work_scheduler.h"
@@ -293,6 +294,28 @@ Task<> ExtentMap::hide_ancestors(uint64_t layer_id, BlockPin& pin, uint64_t begi
   co_await commit_mappings(layer_id, {begin * extent_size, 1});
 }
 
+// I26: a resync can give a store the freed blocks before the flags, and `force` can select it.
+Task<Result<std::set<uint64_t>>> ExtentMap::keep_shadowing_extents(const BlockPin& pin,
+                                                                   uint64_t begin, uint64_t end,
+                                                                   const TrimOptions& options) {
+  std::vector<uint64_t> extents;
+  std::ranges::copy_if(
+      options.shadowing_extents, std::back_inserter(extents), [&](uint64_t extent) {
+        const MapEntry entry = get_map_entry(pin.get_bytes(), extent);
+        return extent >= begin && extent < end && get_mapping(entry) != 0 && is_entry_opaque(entry);
+      });
+  if (extents.empty() || co_await confirm_redundancy_under_pin(store_.get_context(), volume_)) {
+    co_return std::set<uint64_t>();
+  }
+  increment_counter<"layers.trimmed_extents_kept">();
+  const Status status =
+      co_await for_each_index(extents.size(), free_concurrency, [&](uint64_t index) {
+        const MapEntry entry = get_map_entry(pin.get_bytes(), extents[index]);
+        return options.zero_shadowing_extent(extents[index], *get_address(get_mapping(entry)));
+      });
+  co_return status.map([&] { return std::set(extents.begin(), extents.end()); });
+}
+
 // P8: the exclusive map pin excludes every request to these extents, on all hosts, and zeroing
 // supersedes what those requests left in any cache.
 Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
@@ -322,6 +345,13 @@ Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
   if (disk.has_parent && !extents.empty()) {
     co_await hide_ancestors(disk.disk_id, pin, begin, next, options);
   }
+  const auto kept_extents = co_await keep_shadowing_extents(pin, begin, next, options);
+  if (!kept_extents) {
+    co_return forward_error(kept_extents);
+  }
+  for (const uint64_t extent : *kept_extents) {
+    std::erase(extents, get_mapping(get_map_entry(pin.get_bytes(), extent)) - 1);
+  }
   co_await store_.zero_extents(extents, cancellation);
   if (const Status status = cancellation.check_caller(); !status) {
     co_return forward_error(status);
@@ -343,7 +373,9 @@ Task<Result<uint64_t>> ExtentMap::free_pinned_extents(DiskWriteState& disk,
   }
   Bytes holes((next - begin) * sizeof(MapEntry));
   for (uint64_t extent = begin; extent < next; ++extent) {
-    const MapEntry entry = get_freed_entry(disk, pin, extent, options);
+    const MapEntry entry = kept_extents->contains(extent)
+                               ? get_map_entry(pin.get_bytes(), extent)
+                               : get_freed_entry(disk, pin, extent, options);
     std::memcpy(&holes[(extent - begin) * sizeof(MapEntry)], &entry, sizeof(entry));
   }
   transaction.write_bytes(pin, get_map_entry_offset(begin), holes);

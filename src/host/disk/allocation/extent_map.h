@@ -48,6 +48,11 @@ struct TrimOptions {
   std::function<Task<Status>(uint64_t begin, uint64_t end)> zero_mapped_extents;
   // Ascending. They become opaque even if they are holes: to hide an ancestor, or for a bitmap.
   std::vector<uint64_t> inheriting_extents;
+  // Ascending. An ancestor maps them, even if the entry is opaque already.
+  std::vector<uint64_t> shadowing_extents;
+  // I26: while a store may lack their opaque flags, those extents stay mapped, and this zeroes them
+  // under the exclusive map pin.
+  std::function<Task<Status>(uint64_t disk_extent, ExtentAddress address)> zero_shadowing_extent;
 };
 
 // As get_map_entry(), but fails for an invalid entry.
@@ -144,6 +149,9 @@ class ExtentMap {
   // [begin, end) that is both mapped and inheriting.
   Task<> hide_ancestors(uint64_t layer_id, BlockPin& pin, uint64_t begin, uint64_t end,
                         const TrimOptions& options);
+  // Returns the shadowing extents in [begin, end) of the pinned block that must stay mapped.
+  Task<Result<std::set<uint64_t>>> keep_shadowing_extents(const BlockPin& pin, uint64_t begin,
+                                                          uint64_t end, const TrimOptions& options);
 
   MetadataStore& store_;
   Volume& volume_;

@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "host/disk/layers/trim_masks.h"
 #include "host/disk/redundancy.h"
 #include "runtime/loop/concurrency.h"
 
@@ -10,6 +11,9 @@ namespace {
 
 // Concurrent owners share their commits.
 constexpr size_t owner_concurrency = 64;
+// No command has asked for a merge into a clone, so it holds the clone's lock for this long at
+// most.
+constexpr Duration clone_merge_timeout = 2s;
 
 bool is_abandoned_snapshot(const CatalogEntry& entry) {
   return entry.is_snapshot() && entry.layer->is_pending;
@@ -67,7 +71,8 @@ Task<Status> LayerCollector::collect_all_layers(const std::vector<CatalogEntry>&
   std::set<uint64_t> owner_ids;
   for (const CatalogEntry& entry : entries) {
     if (entry.layer && (is_abandoned_snapshot(entry) || needs_truncation(graph, entry) ||
-                        needs_removal(graph, entry) || graph.find_merge_child(entry) != nullptr)) {
+                        needs_removal(graph, entry) || graph.find_merge_child(entry) != nullptr ||
+                        graph.find_clone_child(entry) != nullptr)) {
       owner_ids.insert(entry.get_owner_id());
     }
   }
@@ -112,9 +117,35 @@ Task<Status> LayerCollector::lock_owners(std::set<uint64_t>& owner_ids, OwnerLoc
 
 Task<Status> LayerCollector::collect_and_unlock(LayerGraph& graph, OwnerLocks::value_type& owner,
                                                 std::set<uint64_t>& template_ids) {
-  Status status = co_await collect_owner(graph, owner.first, template_ids);
+  Status status = co_await collect_owner(graph, owner.first, /*clone_id=*/0, template_ids);
+  std::set<uint64_t> clone_ids;
+  for (const uint64_t id : graph.list_owned_layers(owner.first)) {
+    if (const CatalogEntry* child = graph.find_clone_child(*graph.find_entry(id))) {
+      clone_ids.insert(child->get_owner_id());
+    }
+  }
+  for (auto id = clone_ids.begin(); status && id != clone_ids.end(); ++id) {
+    status = co_await merge_into_clone(owner.first, *id, template_ids);
+  }
   owner.second.release();
   co_return status;
+}
+
+// I11: the clone's lock is only tried. Its holder may have changed the clone since the first scan.
+Task<Status> LayerCollector::merge_into_clone(uint64_t owner_id, uint64_t clone_id,
+                                              std::set<uint64_t>& template_ids) {
+  AdvisoryLockGuard lock;
+  if (!co_await lock.acquire(context_.store.get_volume(), make_maintenance_lock(clone_id), false)) {
+    deferred_owner_ids_.insert(owner_id);
+    co_return {};
+  }
+  const std::vector<uint64_t> owner_ids{owner_id, clone_id};
+  LayerGraph graph;
+  const Status status = co_await scan_limiter_.run_task(scan_layers(owner_ids, graph));
+  if (!status || has_lost_entry(graph, clone_id)) {
+    co_return status;
+  }
+  co_return co_await collect_owner(graph, owner_id, clone_id, template_ids);
 }
 
 // Only the holder of an owner's lock adds a reference to one of its layers, so the scan finds all.
@@ -159,7 +190,7 @@ Task<Status> LayerCollector::scan_layers(const std::vector<uint64_t>& owner_ids,
   });
 }
 
-Task<Status> LayerCollector::collect_owner(LayerGraph& graph, uint64_t owner_id,
+Task<Status> LayerCollector::collect_owner(LayerGraph& graph, uint64_t owner_id, uint64_t clone_id,
                                            std::set<uint64_t>& template_ids) {
   if (has_lost_entry(graph, owner_id)) {
     co_return {};
@@ -167,9 +198,18 @@ Task<Status> LayerCollector::collect_owner(LayerGraph& graph, uint64_t owner_id,
   Status status;
   std::set<uint64_t> unmerged_ids;
   const auto is_truncatable = [&](const auto& entry) { return needs_truncation(graph, entry); };
-  const auto is_mergeable = [&](const CatalogEntry& entry) {
-    return !unmerged_ids.contains(entry.id) && graph.find_merge_child(entry) != nullptr;
+  const auto find_child = [&](const CatalogEntry& entry) {
+    const CatalogEntry* child = graph.find_clone_child(entry);
+    return child != nullptr && child->get_owner_id() == clone_id && graph.is_needed(child->id)
+               ? child
+               : graph.find_merge_child(entry);
   };
+  const auto is_mergeable = [&](const CatalogEntry& entry) {
+    return !unmerged_ids.contains(entry.id) && find_child(entry) != nullptr;
+  };
+  const TimePoint deadline =
+      clone_id == 0 ? TimePoint::max()
+                    : context_.store.get_context().loop.get_time() + clone_merge_timeout;
   while (status) {
     if (auto snapshot = find_owned_layer(graph, owner_id, is_abandoned_snapshot)) {
       increment_counter<"snapshot.pending_deleted">();
@@ -183,7 +223,7 @@ Task<Status> LayerCollector::collect_owner(LayerGraph& graph, uint64_t owner_id,
       status = co_await truncate_layer(graph, *layer);
     } else if (const auto parent = find_owned_layer(graph, owner_id, is_mergeable)) {
       const Status merge_status =
-          co_await merge_layer(graph, *parent, *graph.find_merge_child(*parent));
+          co_await merge_layer(graph, *parent, *find_child(*parent), deadline);
       if (!merge_status) {
         log_warning("layer {} of disk '{}' is merged later: {}", parent->id,
                     graph.find_entry(owner_id)->name, merge_status.error().message);
@@ -210,21 +250,24 @@ Task<Status> LayerCollector::truncate_layer(LayerGraph& graph, CatalogEntry entr
   if (!status) {
     co_return status;
   }
+  std::ignore = co_await clear_trim_masks(context_.store, entry);
   increment_counter<"snapshot.layer_truncated">();
   entry.layer->size = 0;
   entry.layer->parent_id = 0;
   co_return co_await update_entry(graph, entry);
 }
 
-Task<Status> LayerCollector::merge_layer(LayerGraph& graph, CatalogEntry parent,
-                                         CatalogEntry child) {
+Task<Status> LayerCollector::merge_layer(LayerGraph& graph, CatalogEntry parent, CatalogEntry child,
+                                         TimePoint deadline) {
   // I23: foreign data must not be copied into an extent whose stamp is valid.
   Status status = co_await foreign_data_.recover_volume();
   if (status) {
-    const bool is_child_writable =
-        graph.find_entry(parent.get_owner_id())->get_head_id() == child.id;
+    // The masks are advisory, so their failure stops no merge.
+    std::ignore = co_await inherit_trim_masks(context_.store, parent, child.id);
+    const MergeChild merge_child{child.id, child.get_owner_id(),
+                                 graph.find_entry(child.get_owner_id())->get_head_id() == child.id};
     const MergeResult result =
-        co_await merge_into_child(context_, copy_limiters_, parent, child.id, is_child_writable);
+        co_await merge_into_child(context_, copy_limiters_, parent, merge_child, deadline);
     status = result.status;
     if (result.is_deferred) {
       increment_counter<"snapshot.merge_deferred">();
@@ -234,12 +277,20 @@ Task<Status> LayerCollector::merge_layer(LayerGraph& graph, CatalogEntry parent,
   if (!status) {
     co_return status;
   }
+  child.layer->parent_id = parent.get_parent_id();
+  // A dirty bitmap since an older snapshot of the same disk needs the blocks of zeros.
+  if (const CatalogEntry* ancestor = graph.find_entry(parent.get_parent_id());
+      ancestor == nullptr || ancestor->get_owner_id() != child.get_owner_id()) {
+    std::ignore = co_await free_trimmed_blocks(context_.store, context_.catalog, child);
+    if (status = context_.cancellation.check_caller(); !status) {
+      co_return status;
+    }
+  }
   // A scan that read the child before this, and the parent after its truncation, would miss the
   // reference to the grandparent, which can be another disk's template.
   AdvisoryLockGuard scan_lock;
   co_await context_.catalog.acquire_scan_lock(scan_lock, LockMode::exclusive);
   increment_counter<"snapshot.layer_merged">();
-  child.layer->parent_id = parent.get_parent_id();
   co_return co_await update_entry(graph, child);
 }
 

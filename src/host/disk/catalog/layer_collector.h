@@ -30,7 +30,8 @@ class LayerCollector {
   // lock is taken, and adds their ids to `skipped_ids`.
   Task<Status> collect_all_layers(const std::vector<CatalogEntry>& entries,
                                   std::set<uint64_t>& skipped_ids);
-  // Call it periodically. Repeats the merges that have lacked the evidence of I26.
+  // Call it periodically. Repeats the merges that have lacked the evidence of I26, a clone's lock,
+  // or time.
   Task<> resume_deferred_merges();
 
  private:
@@ -45,18 +46,23 @@ class LayerCollector {
                                   std::set<uint64_t>& template_ids);
   // Sets `graph` to the part of the catalog that concerns `owner_ids`.
   Task<Status> scan_layers(const std::vector<uint64_t>& owner_ids, LayerGraph& graph);
-  // These require the owner's maintenance lock, and keep `graph` current.
-  Task<Status> collect_owner(LayerGraph& graph, uint64_t owner_id,
+  // Merges the layers of the deleted disk `owner_id`, whose lock the caller holds, into the clone.
+  Task<Status> merge_into_clone(uint64_t owner_id, uint64_t clone_id,
+                                std::set<uint64_t>& template_ids);
+  // These require the owner's maintenance lock, and keep `graph` current. `clone_id` is zero, or a
+  // clone whose lock is held too.
+  Task<Status> collect_owner(LayerGraph& graph, uint64_t owner_id, uint64_t clone_id,
                              std::set<uint64_t>& template_ids);
   Task<Status> truncate_layer(LayerGraph& graph, CatalogEntry entry);
-  Task<Status> merge_layer(LayerGraph& graph, CatalogEntry parent, CatalogEntry child);
+  Task<Status> merge_layer(LayerGraph& graph, CatalogEntry parent, CatalogEntry child,
+                           TimePoint deadline);
   Task<Status> remove_layer(LayerGraph& graph, CatalogEntry entry);
   Task<Status> update_entry(LayerGraph& graph, CatalogEntry entry);
 
   const LayerContext context_;
   ForeignData& foreign_data_;
   TaskLimiter scan_limiter_{4};  // Each scan holds a copy of the whole catalog.
-  CopyLimiters copy_limiters_;
+  CopyLimiters copy_limiters_{MergeSpace(context_.store)};
   std::set<uint64_t> deferred_owner_ids_;  // After this epoch, RecoveryCleanup finds them.
 };
 

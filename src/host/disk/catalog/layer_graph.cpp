@@ -52,13 +52,24 @@ std::vector<uint64_t> LayerGraph::list_chain(const CatalogEntry& entry) const {
   return layer_ids;
 }
 
-const CatalogEntry* LayerGraph::find_merge_child(const CatalogEntry& layer) const {
+const CatalogEntry* LayerGraph::find_only_child(const CatalogEntry& layer) const {
   const std::vector<uint64_t> child_ids = list_children(layer.id);
   if (is_head(layer.id) || child_ids.size() != 1 || child_ids.front() == layer.id) {
     return nullptr;
   }
-  const CatalogEntry* child = find_entry(child_ids.front());
-  return child->get_owner_id() == layer.get_owner_id() ? child : nullptr;
+  return find_entry(child_ids.front());
+}
+
+const CatalogEntry* LayerGraph::find_merge_child(const CatalogEntry& layer) const {
+  const CatalogEntry* child = find_only_child(layer);
+  return child != nullptr && child->get_owner_id() == layer.get_owner_id() ? child : nullptr;
+}
+
+const CatalogEntry* LayerGraph::find_clone_child(const CatalogEntry& layer) const {
+  const CatalogEntry* owner = find_entry(layer.get_owner_id());
+  const CatalogEntry* child =
+      owner != nullptr && owner->is_deleted ? find_only_child(layer) : nullptr;
+  return child != nullptr && child->get_owner_id() != owner->id ? child : nullptr;
 }
 
 LayerGraph LayerGraph::extract_owners(const std::vector<uint64_t>& owner_ids) const {

@@ -35,6 +35,8 @@ class LayerGraph {
   bool is_needed(uint64_t id) const { return is_head(id) || !list_children(id).empty(); }
   // Returns the layer into which `layer` can be merged, or null.
   const CatalogEntry* find_merge_child(const CatalogEntry& layer) const;
+  // The same for a layer of a deleted disk, whose only child belongs to a clone.
+  const CatalogEntry* find_clone_child(const CatalogEntry& layer) const;
   // Returns the layers of `owner_ids`, their children, and the chains of those layers.
   LayerGraph extract_owners(const std::vector<uint64_t>& owner_ids) const;
 
@@ -42,6 +44,8 @@ class LayerGraph {
   // Pairs of a referenced id and the id of the entry that has the reference.
   using References = std::set<std::pair<uint64_t, uint64_t>>;
 
+  // Returns null if `layer` is a head, or has not exactly one child.
+  const CatalogEntry* find_only_child(const CatalogEntry& layer) const;
   static std::vector<uint64_t> list_ids(const References& references, uint64_t referenced_id);
 
   std::map<uint64_t, CatalogEntry> entries_;

@@ -44,16 +44,18 @@ struct MapPins {
 class LayerMerge {
  public:
   LayerMerge(const LayerContext& context, CopyLimiters& limiters, CatalogEntry parent,
-             uint64_t child_id, bool is_child_writable)
+             MergeChild child, TimePoint deadline)
       : context_(context),
         limiters_(limiters),
         store_(context.store),
         volume_(store_.get_volume()),
         geometry_(store_.get_geometry()),
         parent_(std::move(parent)),
-        is_upward_(parent_.layer->was_cloned),
-        is_child_writable_(is_child_writable),
-        child_(context.io.create_write_state(child_id)) {}
+        is_upward_(parent_.layer->was_cloned || parent_.get_owner_id() != child.owner_id),
+        is_child_writable_(child.is_writable),
+        child_owner_id_(child.owner_id),
+        deadline_(deadline),
+        child_(context.io.create_write_state(child.id)) {}
 
   Task<Status> merge_layer() {
     for (uint64_t offset = 0; offset < parent_.layer->size; offset += map_block_span) {
@@ -65,6 +67,7 @@ class LayerMerge {
   }
 
   bool has_deferred_copies() const { return has_deferred_copies_; }
+  bool has_freed_space() const { return has_freed_space_; }
 
  private:
   using Batch = std::vector<ExtentMerge>;
@@ -78,15 +81,41 @@ class LayerMerge {
       if (!batch || batch->empty()) {
         co_return batch ? Status{} : forward_error(batch);
       }
-      next = batch->back().disk_extent + 1;
-      if (Status status = co_await merge_batch(*batch); !status) {
+      if (Status status = co_await merge_within_space(*batch); !status) {
         co_return status;
       }
+      next = batch->back().disk_extent + 1;
       for (const ExtentMerge& merge : *batch) {
         first_failure_ = first_failure_.and_then([&] { return merge.status; });
       }
+      if (has_merged_extent_ && store_.get_context().loop.get_time() >= deadline_) {
+        has_deferred_copies_ = true;
+        co_return make_error(ErrorCode::busy, "it continues in the background");
+      }
     }
     co_return {};
+  }
+
+  // I27: shortens `batch` to the copies for which the store has background space.
+  Task<Status> merge_within_space(Batch& batch) {
+    if (std::ranges::none_of(batch, &ExtentMerge::needs_copy)) {
+      co_return co_await merge_batch(batch);
+    }
+    const auto is_copied = std::bind_front(&LayerMerge::has_blocks_to_copy, this);
+    const Result<MergeSpace::Grant> grant = co_await limiters_.space.acquire_extents(
+        std::max<size_t>(1, std::ranges::count_if(batch, is_copied)), start_time_);
+    if (!grant) {
+      co_return forward_error(grant);
+    }
+    for (size_t index = 0, copy_count = 0; index < batch.size(); ++index) {
+      if (is_copied(batch[index]) && ++copy_count > grant->extent_count) {
+        batch.resize(index);
+      }
+    }
+    max_added_bytes_ = grant->max_added_bytes;
+    Status status = co_await merge_batch(batch);
+    limiters_.space.release_extents(*grant);
+    co_return status;
   }
 
   // I11: requests pin the layers in the same order.
@@ -120,10 +149,17 @@ class LayerMerge {
     return merge.needs_copy() && (is_upward_ || get_mapping(merge.child) != 0);
   }
 
-  // Keeps both copies of each extent that has blocks to copy.
+  // I26: a trim can free the child's blocks once no ancestor maps their extent, although a store
+  // may lack the child's opaque flag.
+  bool needs_redundancy(const ExtentMerge& merge) const {
+    return has_blocks_to_copy(merge) ||
+           (get_mapping(merge.child) != 0 && get_mapping(merge.parent) != 0);
+  }
+
+  // Keeps both copies of each extent that needs redundancy.
   void defer_copies(Batch& batch, const Status& reason) {
     for (ExtentMerge& merge : batch) {
-      if (has_blocks_to_copy(merge)) {
+      if (needs_redundancy(merge)) {
         merge.status = reason;
         has_deferred_copies_ = true;
       }
@@ -214,20 +250,16 @@ class LayerMerge {
     }
     co_await for_each_merge(batch, &LayerMerge::copy_extent);
     // Another host has committed its writes when it gave up their locks.
-    co_await await_callback([this](auto done) {
-      context_.open_disks.commit_writes(parent_.get_owner_id(), std::move(done));
-    });
+    co_await await_callback(
+        [this](auto done) { context_.open_disks.commit_writes(child_owner_id_, std::move(done)); });
     // I25: a modification that has not ended may have set an entry on which the batch relies.
     context_.map.record_dependency(child_, child_.disk_id,
                                    {batch.front().disk_extent * extent_size, 1});
     co_await await_callback([this](auto done) { context_.io.flush(child_, std::move(done)); });
-    if (std::ranges::none_of(batch, std::bind_front(&LayerMerge::has_blocks_to_copy, this))) {
+    if (std::ranges::none_of(batch, std::bind_front(&LayerMerge::needs_redundancy, this))) {
       co_return {};
     }
-    // I26. Another host may be waiting for the pins, and would have this one fenced.
-    const NodeContext& node = store_.get_context();
-    Status status =
-        co_await confirm_redundancy(node, volume_, node.node.settings.fence_timeout / 4);
+    Status status = co_await confirm_redundancy_under_pin(store_.get_context(), volume_);  // I26
     if (is_unavailable(status)) {
       defer_copies(batch, std::exchange(status, {}));
     }
@@ -239,9 +271,7 @@ class LayerMerge {
   }
 
   Task<BlockMask> get_mapped_blocks(MapEntry entry) {
-    co_return co_await await_callback<BlockMask>([&](auto done) {
-      volume_.get_mapped_blocks(get_address(entry), BlockMask::make_full(), false, std::move(done));
-    });
+    return find_mapped_blocks(volume_, get_address(entry), BlockMask::make_full());
   }
 
   Task<Status> copy_extent(ExtentMerge merge) {
@@ -265,6 +295,14 @@ class LayerMerge {
     });
     const ExtentAddress source = get_address(is_upward_ ? merge.parent : merge.child);
     const ExtentAddress destination = get_address(is_upward_ ? merge.child : merge.parent);
+    if (uint64_t{blocks.count_blocks()} * block_size > max_added_bytes_) {
+      const BlockMask added = blocks - co_await read_stored_blocks(volume_, destination);
+      if (uint64_t{added.count_blocks()} * block_size > max_added_bytes_) {
+        increment_counter<"snapshot.merge_lacks_space">();
+        co_return make_error(ErrorCode::no_space, "the store has no space for a copy of {} blocks",
+                             added.count_blocks());
+      }
+    }
     co_return co_await for_each_index(runs.size(), run_concurrency, [&](uint64_t index) {
       const ByteRange run = runs[index];
       return (run.length > CopyLimiters::max_small_run_size ? limiters_.large_runs
@@ -293,6 +331,7 @@ class LayerMerge {
       if (!hidden.is_empty()) {
         increment_counter<"snapshot.hidden_blocks_reclaimed">();
         std::ignore = co_await store_.zero_blocks(get_address(merge.parent), hidden);
+        has_freed_space_ = true;
       }
     }
     co_return merge.status;
@@ -330,6 +369,7 @@ class LayerMerge {
       }
     }
     co_await store_.zero_extents(freed_extents);
+    has_freed_space_ |= !freed_extents.empty();
     store_.release_extent_locks(freed_extents);
     // I24: the disk's host must not wait for this one.
     store_.release_extent_locks(moved_extents);
@@ -358,6 +398,7 @@ class LayerMerge {
         const size_t offset = get_map_entry_offset(merge.disk_extent);
         transaction.write_value(pins.child, get_merged_entry(merge), offset);
         transaction.write_value(pins.parent, MapEntry{0}, offset);
+        has_merged_extent_ = true;
       }
     }
     transaction.finish();
@@ -372,19 +413,29 @@ class LayerMerge {
   const CatalogEntry parent_;
   const bool is_upward_;
   const bool is_child_writable_;
+  const uint64_t child_owner_id_;
+  const TimePoint start_time_ = store_.get_context().loop.get_time();
+  const TimePoint deadline_;
   DiskWriteState child_;
+  uint64_t max_added_bytes_ = 0;  // By the copy of one extent of the current batch.
   Status first_failure_;
   bool has_deferred_copies_ = false;
+  bool has_merged_extent_ = false;
+  bool has_freed_space_ = false;
 };
 
 }  // namespace
 
 Task<MergeResult> merge_into_child(const LayerContext& context, CopyLimiters& limiters,
-                                   CatalogEntry parent, uint64_t child_id, bool is_child_writable) {
+                                   CatalogEntry parent, MergeChild child, TimePoint deadline) {
   const NodeContext& node = context.store.get_context();
   for (int pass = 1;; ++pass) {
-    LayerMerge merge(context, limiters, parent, child_id, is_child_writable);
+    LayerMerge merge(context, limiters, parent, child, deadline);
     const Status status = co_await merge.merge_layer();
+    if (!status && status.error().code == ErrorCode::no_space && merge.has_freed_space() &&
+        pass < max_pass_count) {
+      continue;
+    }
     const bool has_timed_out = !status && status.error().code == ErrorCode::timeout;
     // Without the pins, the disk's requests do not wait for the monitors too.
     if (!has_timed_out || pass == max_pass_count ||

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "host/disk/access/open_disk_table.h"
+#include "host/disk/allocation/background_space.h"
 
 namespace fencevol {
 
@@ -15,24 +16,33 @@ struct LayerContext {
   const Cancellation& cancellation;  // Of the host's clean stop.
 };
 
-// They bound the buffers of all concurrent merges of a pair to 20 MiB.
+// They bound the buffers of all concurrent merges of a pair to 20 MiB, and their store space.
 struct CopyLimiters {
   static constexpr uint32_t max_small_run_size = 4 * block_size;
 
+  MergeSpace space;
   TaskLimiter small_runs{256};
   TaskLimiter large_runs{16};
 };
 
 struct MergeResult {
   Status status;
-  bool is_deferred = false;  // confirm_redundancy() has failed, so a later merge can do more.
+  // confirm_redundancy() has failed, or the deadline has passed, so a later merge can do more.
+  bool is_deferred = false;
 };
 
-// Requires the owner's maintenance lock, and that `parent` is no head. On success `parent` is
-// empty. An extent with lost or unreadable data stays, and so does one for which the store has no
-// space, except for its blocks that the child hides; the other extents are still merged. While
-// confirm_redundancy() fails, each extent that needs a copy stays too.
+struct MergeChild {
+  uint64_t id = 0;
+  uint64_t owner_id = 0;
+  bool is_writable = false;
+};
+
+// Requires the maintenance locks of both owners, and that `parent` is no head. On success `parent`
+// is empty. An extent with lost or unreadable data stays, and so does one whose copy exceeds the
+// background space, except for its blocks that the child hides; the other extents are still merged.
+// While confirm_redundancy() fails, each extent that needs a copy stays too. The first batch that
+// ends after `deadline` is the last.
 Task<MergeResult> merge_into_child(const LayerContext& context, CopyLimiters& limiters,
-                                   CatalogEntry parent, uint64_t child_id, bool is_child_writable);
+                                   CatalogEntry parent, MergeChild child, TimePoint deadline);
 
 }  // namespace fencevol

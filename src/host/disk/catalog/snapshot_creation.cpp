@@ -147,8 +147,9 @@ Task<Status> SnapshotMaintenance::open_disk(Operand& operand) {
 Status SnapshotMaintenance::check_layer_count(const CatalogEntry& disk, const LayerChain& chain) {
   if (chain.layer_ids.size() >= max_layer_count) {
     return make_error(ErrorCode::no_space,
-                      "disk '{}' has the maximum of {} layers; delete one of its snapshots, or "
-                      "copy it with `fencevol disk clone --full`",
+                      "disk '{}' has the maximum of {} layers; delete one of its snapshots and "
+                      "that snapshot's clones, or "
+                      "copy it with `fencevol disk clone --full` or `fencevol disk export`",
                       disk.name, max_layer_count);
   }
   return {};

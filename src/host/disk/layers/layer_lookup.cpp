@@ -3,9 +3,20 @@
 #include "base/check.h"
 #include "host/disk/allocation/extent_map.h"
 #include "host/disk/repair/lost_data.h"
+#include "runtime/loop/concurrency.h"
 #include "runtime/loop/work_scheduler.h"
 
 namespace fencevol {
+namespace {
+
+Task<Status> append_stored_blocks(Volume& volume, ExtentIndex extent,
+                                  std::vector<BlockIndex>& blocks) {
+  const BlockSet stored{extent, co_await read_stored_blocks(volume, {metadata_shard, extent})};
+  stored.mask.for_each_block([&](uint32_t offset) { blocks.push_back(stored.get_block(offset)); });
+  co_return {};
+}
+
+}  // namespace
 
 Task<BlockMask> read_stored_blocks(Volume& volume, ExtentAddress extent) {
   const Result<Bytes> reply = co_await await_callback<Result<Bytes>>([&](auto done) {
@@ -14,6 +25,25 @@ Task<BlockMask> read_stored_blocks(Volume& volume, ExtentAddress extent) {
   const std::optional<BlockMask> stored = reply ? decode<BlockMask>(*reply) : std::nullopt;
   FENCEVOL_CHECK(stored.has_value(), "the mask of extent {} is malformed", extent.extent);
   co_return *stored;
+}
+
+Task<BlockMask> find_mapped_blocks(Volume& volume, ExtentAddress extent, BlockMask blocks) {
+  co_return co_await await_callback<BlockMask>([&](auto done) {
+    volume.get_mapped_blocks(extent, blocks, /*is_passive=*/false, std::move(done));
+  });
+}
+
+Task<Result<std::vector<BlockIndex>>> list_stored_metadata_blocks(Volume& volume,
+                                                                  BlockIndex first_block,
+                                                                  uint64_t count) {
+  std::vector<BlockIndex> blocks;
+  const Status status = co_await for_each_index(
+      divide_round_up(count, blocks_per_extent), scan_concurrency, [&](uint64_t index) {
+        return append_stored_blocks(volume, first_block / blocks_per_extent + index, blocks);
+      });
+  std::erase_if(blocks, [=](BlockIndex block) { return block >= first_block + count; });
+  std::ranges::sort(blocks);
+  co_return status.map([&] { return std::move(blocks); });
 }
 
 Task<> LayerLookup::find_blocks(LayerIds layer_ids, uint64_t disk_extent, BlockMask blocks,

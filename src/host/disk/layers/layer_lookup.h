@@ -26,6 +26,14 @@ inline std::optional<ExtentAddress> get_entry_address(const VolumeGeometry& geom
 // every reserved block.
 Task<BlockMask> read_stored_blocks(Volume& volume, ExtentAddress extent);
 
+// Awaitable form of Volume::get_mapped_blocks(), whose wait is not passive.
+Task<BlockMask> find_mapped_blocks(Volume& volume, ExtentAddress extent, BlockMask blocks);
+// Returns those of `count` metadata blocks from `first_block` on that are stored, ascending. It
+// takes no lock. `first_block` starts an extent.
+Task<Result<std::vector<BlockIndex>>> list_stored_metadata_blocks(Volume& volume,
+                                                                  BlockIndex first_block,
+                                                                  uint64_t count);
+
 class LayerLookup {
  public:
   // `skip_last_mask` assigns the remaining blocks to the last layer that the lookup can reach,

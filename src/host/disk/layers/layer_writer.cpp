@@ -3,6 +3,8 @@
 #include "base/counters.h"
 #include "host/disk/access/extent_parts.h"
 #include "host/disk/layers/layer_reader.h"
+#include "host/disk/layers/trim_masks.h"
+#include "host/disk/redundancy.h"
 
 namespace fencevol {
 namespace {
@@ -189,8 +191,26 @@ Task<Status> LayerWriter::zero_parts(uint64_t begin, uint64_t end, ZeroMode mode
                        });
 }
 
-// A merge can copy the head's blocks into its parent, so the pins last until the head is changed.
+// A merge must not free a reserved block. It can add the parent's trim mask until the head has it.
 Task<Status> LayerWriter::zero_part(uint64_t offset, uint32_t length, ZeroMode mode) {
+  const uint64_t disk_extent = offset / extent_size;
+  const BlockMask blocks = BlockMask::make_covering(offset % extent_size, length);
+  if (mode == ZeroMode::allocate) {
+    co_await remove_trimmed_blocks(store_, head_.disk_id, disk_extent, blocks);
+  }
+  BlockMask stored;
+  const Status status = co_await zero_head_blocks(offset, length, mode, stored);
+  if (mode == ZeroMode::allocate) {
+    co_await remove_trimmed_blocks(store_, head_.disk_id, disk_extent, blocks);
+  } else {
+    co_await add_trimmed_blocks(store_, head_.disk_id, disk_extent, stored);
+  }
+  co_return status;
+}
+
+// A merge can copy the head's blocks into its parent, so the pins last until the head is changed.
+Task<Status> LayerWriter::zero_head_blocks(uint64_t offset, uint32_t length, ZeroMode mode,
+                                           BlockMask& stored) {
   const uint64_t disk_extent = offset / extent_size;
   const ByteRange range{static_cast<uint32_t>(offset % extent_size), length};
   const bool deallocate = mode != ZeroMode::allocate;
@@ -206,9 +226,20 @@ Task<Status> LayerWriter::zero_part(uint64_t offset, uint32_t length, ZeroMode m
       co_return forward_error(head);
     }
     if (is_entry_terminal(get_map_entry(head->pin.get_bytes(), disk_extent))) {
-      head->pin.unpin();
       // A concurrent trim may not have committed the opaque flag yet.
       co_await io_.get_map().commit_mappings(head_.disk_id, {offset, length});
+      if (head->address && !head->has_lost_blocks) {
+        // I26: a store that lacks the flag would show the ancestor's block in place of a freed one.
+        const BlockMask shadowing =
+            co_await find_shadowing_blocks(disk_extent, *head->address, range.get_blocks());
+        if (!shadowing.is_empty() &&
+            !co_await confirm_redundancy_under_pin(store_.get_context(), store_.get_volume())) {
+          stored = shadowing;
+          co_return co_await store_zeros(*head->address, range, stored, range.get_blocks() - stored,
+                                         mode);
+        }
+      }
+      head->pin.unpin();
       co_return co_await io_.zero_part(head_, offset, length, !deallocate);
     }
     LayerLookup ancestors(store_);
@@ -216,7 +247,7 @@ Task<Status> LayerWriter::zero_part(uint64_t offset, uint32_t length, ZeroMode m
                                    LayerLookup::Precision::exact);
     const BlockMask inherited = ancestors.get_occupied_blocks();
     if (head->address) {
-      co_return co_await zero_pinned_part(*head->address, range, inherited, mode);
+      co_return co_await zero_pinned_part(*head->address, range, inherited, mode, stored);
     }
     if (deallocate && inherited.is_empty() && !must_record_holes(mode)) {
       co_return {};
@@ -226,22 +257,44 @@ Task<Status> LayerWriter::zero_part(uint64_t offset, uint32_t length, ZeroMode m
 
 // A reserved block may count as unmapped, so only a block of zeros hides an inherited one.
 Task<Status> LayerWriter::zero_pinned_part(ExtentAddress extent, ByteRange range,
-                                           BlockMask inherited, ZeroMode mode) {
-  std::vector<Task<Status>> tasks;
-  const BlockMask rest = range.get_blocks() - inherited;
-  BlockMask stored = inherited;  // They become blocks of zeros.
+                                           BlockMask inherited, ZeroMode mode, BlockMask& stored) {
+  BlockMask rest = range.get_blocks() - inherited;
+  stored = inherited;
   if (must_record_holes(mode)) {
-    stored |= rest;
+    stored |= std::exchange(rest, {});
   } else if (has_dirty_bitmaps_ && !rest.is_empty()) {
     // P6: the other blocks are holes now, so the trim need not erase a later write to them.
-    stored |= co_await await_callback<BlockMask>([&](auto done) {
-      store_.get_volume().get_mapped_blocks(extent, rest, /*is_passive=*/false, std::move(done));
-    });
-  } else if (mode != ZeroMode::allocate && !rest.is_empty()) {
-    tasks.push_back(store_.zero_blocks(extent, rest));
-  } else {
+    stored |= co_await find_mapped_blocks(store_.get_volume(), extent, std::exchange(rest, {}));
+  }
+  co_return co_await store_zeros(extent, range, stored, rest, mode);
+}
+
+Task<Status> LayerWriter::zero_shadowing_extent(uint64_t disk_extent, ExtentAddress extent,
+                                                BlockMask& stored) {
+  stored = co_await find_shadowing_blocks(disk_extent, extent, BlockMask::make_full());
+  co_return co_await store_zeros(extent, {0, extent_size}, stored, ~stored, ZeroMode::trim);
+}
+
+Task<BlockMask> LayerWriter::find_shadowing_blocks(uint64_t disk_extent, ExtentAddress extent,
+                                                   BlockMask blocks) {
+  LayerLookup ancestors(store_);
+  co_await ancestors.find_blocks(layer_ids_.subspan(1), disk_extent, blocks,
+                                 LayerLookup::Precision::exact);
+  blocks = ancestors.get_occupied_blocks();
+  if (!blocks.is_empty()) {
+    blocks = co_await find_mapped_blocks(store_.get_volume(), extent, blocks);
+  }
+  co_return blocks;
+}
+
+Task<Status> LayerWriter::store_zeros(ExtentAddress extent, ByteRange range, BlockMask stored,
+                                      BlockMask rest, ZeroMode mode) {
+  std::vector<Task<Status>> tasks;
+  if (mode == ZeroMode::allocate) {
     for_each_block_run(rest, range,
                        [&](ByteRange run) { tasks.push_back(io_.reserve_blocks(extent, run)); });
+  } else if (!rest.is_empty()) {
+    tasks.push_back(store_.zero_blocks(extent, rest));
   }
   for_each_block_run(stored, range, [&](ByteRange run) {
     increment_counter<"layers.inherited_run_zeroed">();
@@ -283,32 +336,40 @@ Task<Status> LayerWriter::free_extents(uint64_t begin, uint64_t end, ZeroMode mo
 
 Task<Status> LayerWriter::free_block_extents(uint64_t begin, uint64_t end, ZeroMode mode,
                                              const Cancellation& cancellation) {
-  Result<std::vector<uint64_t>> extents = co_await list_inheriting_extents(begin, end, mode);
-  if (!extents) {
-    co_return forward_error(extents);
-  }
-  const auto zero_mapped_extents = [=, this, &cancellation](uint64_t first, uint64_t next) {
+  std::map<uint64_t, BlockMask> stored_blocks;  // By extent.
+  TrimOptions options;
+  options.zero_mapped_extents = [=, this, &cancellation](uint64_t first, uint64_t next) {
     return zero_parts(first * extent_size, next * extent_size, mode, cancellation);
   };
-  Task<Status> trim = io_.get_map().trim_extents(head_, begin, end, cancellation,
-                                                 {zero_mapped_extents, std::move(*extents)});
-  co_return co_await trim;
+  options.zero_shadowing_extent = [this, &stored_blocks](uint64_t extent, ExtentAddress address) {
+    return zero_shadowing_extent(extent, address, stored_blocks[extent]);
+  };
+  Status status = co_await list_inheriting_extents(begin, end, mode, options);
+  if (status) {
+    status = co_await io_.get_map().trim_extents(head_, begin, end, cancellation, options);
+  }
+  for (const auto& [extent, blocks] : stored_blocks) {
+    co_await add_trimmed_blocks(store_, head_.disk_id, extent, blocks);
+  }
+  co_return status;
 }
 
-Task<Result<std::vector<uint64_t>>> LayerWriter::list_inheriting_extents(uint64_t begin,
-                                                                         uint64_t end,
-                                                                         ZeroMode mode) {
+Task<Status> LayerWriter::list_inheriting_extents(uint64_t begin, uint64_t end, ZeroMode mode,
+                                                  TrimOptions& options) {
   ChainEntries entries;
-  const Status status = co_await entries.pin_blocks_for_scan(store_, layer_ids_, begin);
-  std::vector<uint64_t> extents;
+  const Status status = co_await entries.pin_blocks(store_, layer_ids_, begin);
   for (uint64_t extent = begin; status && extent < end; ++extent) {
     // The head's map block may be readable again by the time that its extents are freed.
     const bool is_hidden = entries.get_pin(0) && is_entry_terminal(entries.get_entry(0, extent));
-    if (!is_hidden && (must_record_holes(mode) || entries.find_occupied_layer(1, extent))) {
-      extents.push_back(extent);
+    const bool is_shadowing = entries.find_occupied_layer(1, extent).has_value();
+    if (!is_hidden && (must_record_holes(mode) || is_shadowing)) {
+      options.inheriting_extents.push_back(extent);
+    }
+    if (is_shadowing) {
+      options.shadowing_extents.push_back(extent);
     }
   }
-  co_return status.map([&] { return std::move(extents); });
+  co_return status;
 }
 
 }  // namespace fencevol

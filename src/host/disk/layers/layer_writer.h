@@ -57,8 +57,18 @@ class LayerWriter {
                           const Cancellation& cancellation);
   // The same within one extent.
   Task<Status> zero_part(uint64_t offset, uint32_t length, ZeroMode mode);
+  // These three set `stored` to the blocks that become blocks of zeros.
+  Task<Status> zero_head_blocks(uint64_t offset, uint32_t length, ZeroMode mode, BlockMask& stored);
   Task<Status> zero_pinned_part(ExtentAddress extent, ByteRange range, BlockMask inherited,
-                                ZeroMode mode);
+                                ZeroMode mode, BlockMask& stored);
+  // Takes the pinned extent of an opaque entry. It needs no space.
+  Task<Status> zero_shadowing_extent(uint64_t disk_extent, ExtentAddress extent, BlockMask& stored);
+  // Returns those of `blocks` that both the head's pinned `extent` and an ancestor have.
+  Task<BlockMask> find_shadowing_blocks(uint64_t disk_extent, ExtentAddress extent,
+                                        BlockMask blocks);
+  // Writes zeros to `stored`, and frees or reserves the `rest` of `range`.
+  Task<Status> store_zeros(ExtentAddress extent, ByteRange range, BlockMask stored, BlockMask rest,
+                           ZeroMode mode);
   // Makes the head's entry opaque if that hides nothing, and needs no wait for a silent host.
   Task<> try_mark_extent(uint64_t disk_extent, ZeroMode mode);
   Task<Status> free_extents(uint64_t begin, uint64_t end, ZeroMode mode,
@@ -66,8 +76,9 @@ class LayerWriter {
   // These two take extents of one map block.
   Task<Status> free_block_extents(uint64_t begin, uint64_t end, ZeroMode mode,
                                   const Cancellation& cancellation);
-  Task<Result<std::vector<uint64_t>>> list_inheriting_extents(uint64_t begin, uint64_t end,
-                                                              ZeroMode mode);
+  // Fills both lists of `options`.
+  Task<Status> list_inheriting_extents(uint64_t begin, uint64_t end, ZeroMode mode,
+                                       TrimOptions& options);
   bool must_record_holes(ZeroMode mode) const {
     return has_dirty_bitmaps_ && mode != ZeroMode::trim;
   }

@@ -14,7 +14,7 @@ namespace {
 void append_data_chunks(std::vector<MoveChunk>& chunks, DiskRange range) {
   for (const uint64_t end = range.offset + range.length; range.offset < end;) {
     const uint64_t length = std::min(end - range.offset, extent_size - range.offset % extent_size);
-    chunks.push_back({{range.offset, length}});
+    chunks.push_back({.range = {range.offset, length}, .stored_bytes = length});
     range.offset += length;
   }
 }
@@ -182,6 +182,29 @@ Task<Result<std::vector<MoveChunk>>> MoveSide::list_chunks(std::vector<DiskRange
     append_data_chunks(chunks, range);
   }
   co_return chunks;
+}
+
+Task<Result<std::vector<MoveChunk>>> MoveSide::measure_chunks(std::vector<MoveChunk> chunks) {
+  const Status status =
+      co_await for_each_index(chunks.size(), scan_concurrency, [&](uint64_t index) {
+        return run_unless_cancelled(measure_chunk(chunks[index]), cancellation_);
+      });
+  co_return status.map([&] { return std::move(chunks); });
+}
+
+Task<Status> MoveSide::measure_chunk(MoveChunk& chunk) {
+  const LayerChain chain = reference_->get_chain().get_chain();
+  const DiskRange range = chunk.range;
+  const BlockMask covered = BlockMask::make_covering(range.offset % extent_size, range.length);
+  BlockMask blocks = covered & co_await find_allocated_blocks(range);
+  if (chain.layer_ids.size() > 1) {
+    LayerLookup lookup(context_.layers.store);
+    co_await lookup.find_blocks(chain.layer_ids, range.offset / extent_size, covered,
+                                LayerLookup::Precision::exact);
+    blocks |= lookup.get_occupied_blocks();
+  }
+  chunk.stored_bytes = uint64_t{blocks.count_blocks()} * block_size;
+  co_return {};
 }
 
 Task<Result<ChunkContent>> MoveSide::read_range(DiskRange range) {

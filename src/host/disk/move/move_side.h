@@ -26,6 +26,7 @@ constexpr AdvisoryResource get_move_resource(uint64_t disk_id) {
 struct MoveChunk {
   DiskRange range;
   bool is_hole = false;
+  uint64_t stored_bytes = 0;  // The most that its copy adds to the destination's stores.
 };
 
 struct ChunkContent {
@@ -59,6 +60,8 @@ class MoveSide {
   size_t count_handles() const { return reference_->get_client_count() - 1; }
   DiskPolicy get_policy() const { return policy_; }
   Task<Result<std::vector<MoveChunk>>> list_chunks(std::vector<DiskRange> ranges);
+  // Lowers the `stored_bytes` of each chunk from its length to the blocks that it has.
+  Task<Result<std::vector<MoveChunk>>> measure_chunks(std::vector<MoveChunk> chunks);
   Task<Result<ChunkContent>> read_range(DiskRange range);
   // The result stays current only while the clients are paused.
   Task<Result<DiskHeader>> read_header();
@@ -67,6 +70,7 @@ class MoveSide {
   // For the destination.
   Task<Status> create_destination(CatalogEntry source, bool moves_clients,
                                   Cancellation cancellation);
+  Task<Result<uint64_t>> measure_space() { return measure_background_space(context_.layers.store); }
   // Zero blocks become reservations if they have space in the source, and otherwise holes. With
   // `is_first_pass`, the range is known to be a hole.
   Task<Status> write_range(uint64_t offset, ChunkContent content, bool is_first_pass);
@@ -101,6 +105,7 @@ class MoveSide {
   Task<Status> check_no_snapshots();
   // Returns the blocks of `range`, which is within one extent, that have space in the head layer.
   Task<BlockMask> find_allocated_blocks(DiskRange range);
+  Task<Status> measure_chunk(MoveChunk& chunk);
   Task<Status> zero_range(DiskRange range, bool deallocate);
   Task<Status> open_disk();
   Task<Status> acquire_lock(AdvisoryLockGuard& guard, AdvisoryLock lock) {
