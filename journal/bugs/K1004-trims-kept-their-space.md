@@ -6,4 +6,4 @@
 - **Fix.** [Trim masks](../returning-space.md) let a merge free those zeros. The import joins the pieces of an extent.
 - **Cost.** A trim that stores zeros also writes a metadata block, without waiting for its commit. `NO_HOLE` above an ancestor reads that block.
   The masks take 4 KiB for each 127 MiB of a layer with such trims, and a merge lists them with three requests for each 32 GiB.
-- **Tests.** `SpaceReturn.*`, `test_incremental_import_of_trimmed_extents_takes_no_space`, `test_year_of_incremental_backups_has_bounded_space_and_layers`.
+- **Tests.** `SpaceReturn.*`, `test_incremental_import_of_trimmed_extents_takes_no_space`, `test_daily_incremental_backups_have_bounded_space_and_layers`.

@@ -66,15 +66,16 @@ def test_incremental_import_of_trimmed_extents_takes_no_space(cluster):
 
 
 # K1004. The guest writes a file to new blocks each day, and trims the oldest of its files.
-def test_year_of_incremental_backups_has_bounded_space_and_layers(cluster):
+# SpaceReturn in the unit tests does so for a year.
+def test_daily_incremental_backups_have_bounded_space_and_layers(cluster):
     disk_size, max_file_count = 64 * MIB, 6
     generator, files, content = random.Random(1), [], bytearray(disk_size)
     cluster.run_cli("disk", "create", "vm", "--size", disk_size)
     cluster.run_cli("snapshot", "create", "vm@0")
     assert import_stream(cluster, "copy", export_stream(cluster, "vm@0")) is None
     with open_disk(cluster.hosts[0], "vm") as handle:
-        for day in range(1, 366):
-            length = 2 * MIB if day % 60 == 0 else generator.randint(1, 32) * BLOCK_SIZE
+        for day in range(1, 21):
+            length = 2 * MIB if day == 5 else generator.randint(1, 32) * BLOCK_SIZE
             offset = (files[-1][0] + files[-1][1]) % (disk_size - 2 * MIB) if files else 0
             files.append((offset, length))
             content[offset:offset + length] = data = generator.randbytes(length)
@@ -87,7 +88,7 @@ def test_year_of_incremental_backups_has_bounded_space_and_layers(cluster):
             stream = export_stream(cluster, f"vm@{day}", "--since", str(day - 1))
             assert import_stream(cluster, "copy", stream) is None
             cluster.run_cli("snapshot", "delete", f"vm@{day - 1}", f"copy@{day - 1}")
-            if day % 73 == 0:
+            if day % 10 == 0:
                 expected = sum(length for _, length in files)
                 assert get_stored_bytes(cluster) == {"vm": expected, "copy": expected}, day
                 assert [get_layer_count(cluster, disk) for disk in ("vm", "copy")] == [2, 2]

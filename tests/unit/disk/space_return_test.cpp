@@ -64,6 +64,49 @@ TEST_F(SpaceReturn, CloneKeepsOnlyTheZerosThatHideItsTemplate) {
   EXPECT_EQ(count_data_blocks(), 5);
 }
 
+// Each day the guest writes four new blocks, and trims those of a week before. The second site
+// imports the same changes.
+TEST_F(SpaceReturn, YearOfIncrementalBackupsHasBoundedSpaceAndLayers) {
+  constexpr uint64_t file_size = 4 * block_size;
+  constexpr uint64_t disk_size = 366 * file_size;
+  constexpr uint64_t kept_file_count = 7;
+  expect_deletion_of_all_frees_everything();
+  ASSERT_TRUE(create_disks(0, {"vm", "copy"}, disk_size));
+  ASSERT_TRUE(create_snapshots(0, {"vm@0", "copy@0"}));
+  const auto apply_changes = [&](const std::string& name, uint64_t day) {
+    DiskHandle& handle = open_disk(0, name);
+    EXPECT_TRUE(write_bytes(handle, day * file_size, Bytes(file_size, 1 + day % 255)));
+    if (day > kept_file_count) {
+      EXPECT_TRUE(zero_range(handle, (day - kept_file_count) * file_size, file_size, true));
+    }
+    destroy_handle(0, handle);
+  };
+  const std::vector<SnapshotInfo> first_snapshots = list_snapshots(0);
+  uint64_t base_id = std::ranges::find(first_snapshots, "copy", &SnapshotInfo::disk)->content_id;
+  for (uint64_t day = 1; day <= 365; ++day) {
+    apply_changes("vm", day);
+    ASSERT_TRUE(create_snapshots(0, {fmt::format("vm@{}", day)}));
+    ImportDifferenceRequest request{.snapshot = fmt::format("copy@{}", day),
+                                    .content_id = day,
+                                    .size = disk_size,
+                                    .base_name = std::to_string(day - 1),
+                                    .base_content_id = std::exchange(base_id, day),
+                                    .temporary_name = "temporary"};
+    ASSERT_TRUE(run_request(0, &DiskManager::import_difference, request));
+    apply_changes(request.temporary_name, day);
+    request.is_commit = true;
+    ASSERT_TRUE(run_request(0, &DiskManager::import_difference, request));
+    ASSERT_TRUE(
+        delete_snapshots(0, {fmt::format("vm@{}", day - 1), fmt::format("copy@{}", day - 1)}));
+    ASSERT_EQ(count_data_blocks() * block_size, 2 * std::min(day, kept_file_count) * file_size);
+  }
+  for (const char* name : {"vm", "copy"}) {
+    EXPECT_EQ(describe_disk(name).layer_count, 2);
+    EXPECT_EQ(read_values(1, name, {358 * file_size, 359 * file_size, 365 * file_size}),
+              (std::vector{0, 105, 111}));
+  }
+}
+
 // K1005.
 TEST_F(SpaceReturn, DeletedTemplateIsMergedIntoItsLastClone) {
   ASSERT_TRUE(clone_snapshot(0, "a@first", {"clone", "sibling"}));
