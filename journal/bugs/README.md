@@ -595,3 +595,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1570](K1570-reformatted-monitors-hide-a-pair.md): After another `format` of the monitors, a pair that was down counted as empty
 - [K1571](K1571-busy-reader-prevents-a-move.md): A disk could not move beside a busy reader
 - [K1590](K1590-upgrade-leaves-no-vm-record.md): After the upgrade from 0.3.0, a second VM takes an idle VM's attachment (open)
+- [K1591](K1591-late-release-detaches-the-next-domain.md): The late release of a failed start detached the next domain of that name

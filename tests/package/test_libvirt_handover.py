@@ -218,6 +218,18 @@ def test_release_detaches_only_its_own_token_after_a_lost_reply(
     assert (NAME in run_on_host(host, "attachments")) == is_alias_in_use
 
 
+def test_late_release_of_a_failed_start_keeps_the_next_domain_attached(cluster, prefix, tmp_path):
+    """K1591: both domains have one name, as after two `virsh create` without a UUID."""
+    host = cluster.hosts[0]
+    failed_caller, next_caller = (HookCaller(prefix, host, tmp_path) for _ in range(2))
+    with pytest.raises(subprocess.CalledProcessError):
+        failed_caller.run_hook("prepare")  # The disk does not exist.
+    cluster.run_cli("disk", "create", NAME, "--size", "1M")
+    next_caller.run_hook("prepare")
+    failed_caller.run_hook("release", "failed")
+    assert get_states(host, next_caller.get_token()) == {NAME: "owner"}
+
+
 def test_release_ignores_a_reason_from_before_its_run(cluster, prefix, tmp_path):
     """K1492: the log has been full since the end of the previous run."""
     host = cluster.hosts[0]
