@@ -11,6 +11,7 @@ The time from sending a message to its durability on the joiner drives one more 
 its window limits the copy. Each new block entitles the copy to two, so the writer's own rate fills the queue that then slows it.
 
 Charging overwrites ahead of the cursor in the same way was not built. They add at most the live size, and it would make the fleet's busiest disks wait for a copy that ends anyway.
+That bound was too weak: [K986](bugs/K986-writer-of-mapped-blocks-outruns-a-resync.md) charges those that add to the copy.
 
 ## Measured
 

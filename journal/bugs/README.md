@@ -582,7 +582,9 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K970](K970-bad-sector-in-a-torn-batch.md): After a power cut, a bad sector in a torn batch stops a redundant pair (open)
 - [K1481](K1481-pending-write-displaces-a-reader.md): A pending first write displaced a later read-only attachment
 - [K985](K985-first-write-starves.md): A first write starves on hot shared blocks
+- [K973](K973-hand-over-waits-for-a-dead-host.md): A dead idle host blocks every hand-over for 90 s
 - [K1233, K1243](K1233-inspection-waits-for-a-dead-host.md): Inspections wait 90 s for a dead writer
+- [K986](K986-writer-of-mapped-blocks-outruns-a-resync.md): A writer of a preallocated range outruns a resync
 - [K1230](K1230-fence-waits-for-a-lost-block.md): A fence waits for a corrupt block, or for the second copy (open)
 - [K1520](K1520-delays-at-the-limits.md): At the limits of connections and attachments, a neighbor waits over 100 ms (open)
 - [K1521](K1521-memory-of-connections-and-attachments.md): Thousands of connections or attachments exceed a host's sizing (open)

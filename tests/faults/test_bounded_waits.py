@@ -6,7 +6,7 @@ import time
 import nbd
 
 from clients import connect_handle
-from harness import MIB
+from harness import MIB, wait_until
 from known_bug import BLOCK_SIZE, start_saved_write
 from slow_clusters import is_timed_out, set_pair_faults, start_with_shim
 
@@ -49,6 +49,15 @@ def test_first_write_after_a_refused_trim_is_not_passed_without_a_bound(unstarte
     while not client.aio_command_completed(cookie):
         assert next(pass_counts) < MAX_PASS_COUNT
         continue_stream()
+
+
+def test_crash_of_an_idle_host_does_not_delay_a_drain(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=NO_IDLE_FENCE_SETTINGS)
+    host = cluster.hosts[1]
+    host.kill_process()
+    wait_until(lambda: not cluster.get_node_status(host)["has_lease"], "its lease has expired")
+    assert not is_timed_out(cluster, "target", "drain", "target-0", timeout="50s")
 
 
 def test_disk_info_does_not_wait_for_a_crashed_writer(unstarted_cluster):

@@ -13,7 +13,6 @@ struct RunOptions {
   Duration fault_duration = 30s;
   bool has_applications = false;  // If it is false, the seed chooses.
   bool has_operator = false;      // Runs the random operator instead of the workload.
-  bool has_known_bugs = false;    // Adds the operator's clients that show K985.
 };
 
 struct RunResult {

@@ -15,6 +15,11 @@ void BlockPin::record_in_crash_log() {
   owner_->get_metadata_shard().record_in_crash_log(block_);
 }
 
+void BlockPin::downgrade_to_shared() {
+  owner_->get_metadata_shard().downgrade_pin(block_);
+  mode_ = LockMode::shared;
+}
+
 void MetadataPins::pin_block(BlockIndex block, LockMode mode, Callback<Result<BlockPin>> done,
                              PinOptions options) {
   get_metadata_shard().pin_block(

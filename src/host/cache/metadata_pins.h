@@ -45,6 +45,8 @@ class BlockPin {
   MutableByteView modify_bytes(WriteGroup& group);
   // For a journal block, after its modification: the new bytes outlive a crash of this process.
   void record_in_crash_log();
+  // Requires an exclusive pin. Makes it shared, and lets no other exclusive pin in between.
+  void downgrade_to_shared();
   void unpin();
 
  private:

@@ -54,6 +54,7 @@ class ShardClient final : PrimarySession::Delegate, LockClient::Delegate {
                  Callback<Result<CachedBlock*>> done);
   CachedBlock* try_pin_block(BlockIndex block, LockMode mode);
   ByteView find_block_bytes(BlockIndex block);
+  void downgrade_pin(BlockIndex block) { locks_.downgrade_pin(BlockSet::make_single(block)); }
   void unpin_block(BlockIndex block, LockMode mode);
   void mark_dirty(BlockIndex block, GroupWrites& group);
   void record_in_crash_log(BlockIndex block) {

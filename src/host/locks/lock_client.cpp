@@ -106,6 +106,11 @@ void LockClient::unpin(const BlockSet& blocks, LockMode mode) {
   }
 }
 
+void LockClient::downgrade_pin(const BlockSet& blocks) {
+  add_pin(*find_extent(blocks.extent), blocks.mask, LockMode::shared);
+  unpin(blocks, LockMode::exclusive);
+}
+
 void LockClient::schedule_extent(Extent& extent) {
   if (!std::exchange(extent.activity->is_scheduled, true)) {
     scheduled_extents_.push_back(extent.index);

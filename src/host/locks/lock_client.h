@@ -76,6 +76,8 @@ class LockClient {
   void pin(const PinRequest& request, Callback<PinResult> done);
   // Runs no callback: waiters and recalls continue at the loop's next batching point.
   void unpin(const BlockSet& blocks, LockMode mode);
+  // Turns an exclusive pin into a shared one, ahead of all waiters. Runs no callback.
+  void downgrade_pin(const BlockSet& blocks);
   // As Volume::end_cancelled_waits().
   void end_cancelled_waits();
 

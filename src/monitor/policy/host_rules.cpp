@@ -77,6 +77,12 @@ class HostRules {
   void apply_to_host(uint32_t index) {
     const HostEntry& entry = view_.hosts[index];
     const Heartbeat* successor = take_successor(entry);
+    std::optional<ShardId>& hand_over = round_.timers.hosts[index].awaiting_hand_over;
+    if (evidence_.hosts[index].has_lease()) {
+      hand_over.reset();
+    } else if (hand_over) {
+      fence_reports_[index].awaiting_shard = hand_over;
+    }
     if (update_packet_loss_timers(index)) {
       fence_reports_[index].unresponsive_shard.reset();
     }

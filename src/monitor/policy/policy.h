@@ -54,6 +54,8 @@ struct ShardTimers {
 
 struct HostTimers {
   ConditionTimer unresponsive;
+  // A shard whose necessary hand-over was refused since the host last had a lease.
+  std::optional<ShardId> awaiting_hand_over;
   std::optional<TimePoint> unreachable_time;  // When the host last could not reach some primary.
   // A host is late while it runs, but misses a primary's messages or shows it no progress.
   std::optional<TimePoint> late_start_time;  // Empty while it is not late.

@@ -263,7 +263,7 @@ class ShardRules {
         evidence_.get_target(peer).get_incarnation() == request.peer_incarnation &&
         evidence_.get_target(peer).has_lease() && !evidence_.get_target(peer).is_unanswered &&
         !health_.is_disk_stalling(peer) && !health_.is_in_backoff(peer) &&
-        (has_every_host_a_lease() || is_hand_over_needed_for_fence())) {
+        (is_hand_over_needed_for_fence() || !wait_for_absent_hosts(peer))) {
       increment_counter<"membership.hand_over">();
       start_epoch(peer, "hand_over", "handed over by its peer");
     } else {
@@ -279,15 +279,30 @@ class ShardRules {
   }
 
   // A new primary waits for the reclaim of every host that is not `fenced` or `stopped` (I10).
-  bool has_every_host_a_lease() const {
-    for (size_t index = 0; index < round_.view.hosts.size(); ++index) {
-      const HostState state = round_.view.hosts[index].state;
-      if (state == HostState::fencing ||
-          (state == HostState::active && !evidence_.hosts[index].has_lease())) {
-        return false;
+  // Returns whether the hand-over to `peer` must wait for one that has no lease. Unless it is a
+  // mere fail-back, that wait gets the host fenced. While no host has a lease, no fence timer runs,
+  // and the reclaims delay nobody.
+  bool wait_for_absent_hosts(TargetId peer) {
+    const View& view = round_.view;
+    const bool is_necessary = view.is_leaving(entry_.primary) ||
+                              !view.is_fully_in_sync(entry_.primary) ||
+                              peer != view.get_preferred_primary(shard_);
+    bool has_absent_host = false;
+    bool has_present_host = false;
+    for (size_t index = 0; index < view.hosts.size(); ++index) {
+      if (view.hosts[index].state == HostState::fencing) {
+        return true;
+      }
+      if (view.hosts[index].state != HostState::active) {
+        continue;
+      }
+      const bool has_lease = evidence_.hosts[index].has_lease();
+      (has_lease ? has_present_host : has_absent_host) = true;
+      if (!has_lease && is_necessary) {
+        round_.timers.hosts[index].awaiting_hand_over = shard_;
       }
     }
-    return true;
+    return has_absent_host && (has_present_host || !is_necessary);
   }
 
   bool apply_exclusion_requests() {

@@ -286,6 +286,9 @@ void BackupLink::on_acknowledgement(const Acknowledgement& acknowledgement) {
 }
 
 void BackupLink::ship_record(const UncommittedRecord& record) {
+  if (state_ == State::copying) {
+    resync_->count_appended_record(std::get<AppendRecord>(record.message).header);
+  }
   if (state_ != State::streaming) {
     return;
   }

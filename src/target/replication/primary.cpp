@@ -229,6 +229,7 @@ void Primary::on_view() {
     }
     end_hand_over();
   }
+  allow_hand_over_after_fence();
   if (service_) {
     service_->on_view(core_.view);
   }
@@ -394,6 +395,21 @@ void Primary::end_hand_over() {
   }
   hand_over_.reset();
   update_pause();
+}
+
+// The monitors may have refused the last hand-over for that host.
+void Primary::allow_hand_over_after_fence() {
+  uint64_t sum = 0;
+  for (const HostEntry& host : core_.view->hosts) {
+    sum += to_integer(host.epoch);
+  }
+  if (std::exchange(host_epoch_sum_, sum) == sum) {
+    return;
+  }
+  next_hand_over_time_ = {};
+  if (core_.view->is_leaving(core_.get_self())) {
+    fail_back_.reset_backoff();
+  }
 }
 
 void Primary::update_pause() {

@@ -96,6 +96,7 @@ class Primary final : public PrimaryLog {
   bool may_leave_in_sync_set() const;
   void continue_hand_over();
   void end_hand_over();
+  void allow_hand_over_after_fence();
   void update_pause();
   std::optional<ShardChange> get_change() const;
   std::string describe_commit_delay() const;
@@ -130,6 +131,7 @@ class Primary final : public PrimaryLog {
   // A hand-over waits for a shorter log, and the disks are granted the lowest rate until then.
   bool is_draining_log_ = false;
   TimePoint next_hand_over_time_;
+  uint64_t host_epoch_sum_ = 0;  // Of the last view. It grows with each fence.
   bool has_tried_final_hand_over_ = false;
   // As of the last acknowledgement that was due. The view shows it only a heartbeat later.
   bool is_only_store_lost_ = false;

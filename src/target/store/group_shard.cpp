@@ -297,6 +297,11 @@ BlockMask GroupShard::get_mapped_blocks(ExtentIndex extent) const {
   return contents_.get_index().get_extent(extent).get_mapped_mask();
 }
 
+bool GroupShard::has_block_data(BlockIndex block) const {
+  const auto stored = contents_.get_index().find_block(block);
+  return stored && !stored->is_reserved();
+}
+
 bool GroupShard::has_keyed_checksum_of(BlockIndex block, ByteView data) const {
   const auto stored = contents_.get_index().find_block(block);
   return stored && stored->location != no_location &&

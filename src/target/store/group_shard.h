@@ -48,6 +48,7 @@ class GroupShard final : public ShardStore {
   }
   void drop_cached_blocks(const BlockSet& blocks) override;
   BlockMask get_mapped_blocks(ExtentIndex extent) const override;
+  bool has_block_data(BlockIndex block) const override;
   BlockChecksums get_checksums(ExtentIndex extent) const override;
   bool has_keyed_checksum_of(BlockIndex block, ByteView data) const override;
   bool has_crc_from_before(BlockIndex block, ByteView data, Lsn lsn) const override;

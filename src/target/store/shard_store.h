@@ -94,6 +94,8 @@ class ShardStore {
   // Makes the next read of `blocks` go to the disk, so that a scrub verifies that copy.
   virtual void drop_cached_blocks(const BlockSet& blocks) = 0;
   virtual BlockMask get_mapped_blocks(ExtentIndex extent) const = 0;
+  // Whether `block` is mapped, and not merely reserved.
+  virtual bool has_block_data(BlockIndex block) const = 0;
   virtual BlockChecksums get_checksums(ExtentIndex extent) const = 0;
   // The live blocks that hold stamps, and so no disk's data.
   virtual uint64_t get_stamp_block_count() const = 0;

@@ -31,7 +31,7 @@ OperatorPlan draw_plan(uint64_t seed, const RunOptions& options) {
                     // Beyond the first GiB, a layer has a second map block.
                     .base_offset = random.draw_one_of<uint64_t>(
                         {0, gibibyte - 2 * extent_size, gibibyte - 4 * extent_size}),
-                    .has_hot_blocks = random.draw_chance(0.3) && options.has_known_bugs,
+                    .has_hot_blocks = random.draw_chance(0.05),
                     .has_exited_openers = random.draw_chance(0.3)};
   if (options.profile == FaultProfile::none) {
     plan.faults.probability = 0;

@@ -106,8 +106,6 @@ int run_program(int argument_count, char** argument_values) {
       ->check(CLI::IsMember(profiles));
   app.add_flag("--operator", arguments.run.has_operator,
                "Run the random operator on several pairs instead of the workload");
-  app.add_flag("--known-bugs", arguments.run.has_known_bugs,
-               "With --operator, add the clients that show known bugs");
   app.add_option("--duration", fault_seconds, "Simulated seconds of faults");
   app.add_option("--max-failures", arguments.max_failure_count, "Stop a range after this many");
   app.add_option("--seed-timeout", arguments.pool.seed_timeout_seconds,

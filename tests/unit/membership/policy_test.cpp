@@ -636,6 +636,69 @@ TEST_F(PolicyTest, HandOverIsRefusedWhileAHostHasNoLease) {
   EXPECT_EQ(get_entry().in_sync.size(), 2U);
 }
 
+// Host 1 is silent, and no primary waits for it. Shard 0 prefers `backup`.
+class RefusedHandOverTest : public PolicyTest {
+ protected:
+  RefusedHandOverTest() {
+    view.shards[0].replicas = {backup, primary};
+    evidence.hosts[1].is_recent = false;
+  }
+
+  void expect_refusal() {
+    request_change(primary, ShardChangeKind::hand_over);
+    ASSERT_TRUE(run_policy());
+    ASSERT_EQ(get_entry().primary, primary);
+    get_report(primary).change.reset();
+    get_report(primary).revision = get_entry().revision;
+  }
+
+  bool is_silent_host_fenced() {
+    evidence.hosts[1].presence.silence = settings.fence_timeout;
+    run_policy(2 * settings.fence_timeout);
+    return view.hosts[1].state == HostState::fencing;
+  }
+};
+
+TEST_F(RefusedHandOverTest, OfADrainedTargetWaitsForTheHost) {
+  view.targets[to_integer(primary)].is_drained = true;
+  expect_refusal();
+  EXPECT_TRUE(is_silent_host_fenced());
+}
+
+TEST_F(RefusedHandOverTest, OfAJoinerWaitsForTheHost) {
+  view.shards[1].primary = backup;
+  view.shards[1].primary_incarnation = evidence.get_target(backup).get_incarnation();
+  view.shards[1].in_sync = {backup};
+  get_reports(backup)[1].role = ReplicaRole::primary;
+  get_reports(primary)[1].role = ReplicaRole::waiting;
+  expect_refusal();
+  EXPECT_TRUE(is_silent_host_fenced());
+}
+
+TEST_F(RefusedHandOverTest, OfAFailBackGetsNoHostFenced) {
+  expect_refusal();
+  EXPECT_FALSE(is_silent_host_fenced());
+}
+
+TEST_F(RefusedHandOverTest, CountsOnlyUntilTheHostHasALease) {
+  view.targets[to_integer(primary)].is_drained = true;
+  expect_refusal();
+  evidence.hosts[1].is_recent = true;
+  EXPECT_FALSE(run_policy());
+  evidence.hosts[1].is_recent = false;
+  EXPECT_FALSE(is_silent_host_fenced());
+}
+
+TEST_F(PolicyTest, HandOverOfADrainedTargetIsGrantedWhileNoHostHasALease) {
+  view.targets[to_integer(primary)].is_drained = true;
+  for (HostEvidence& host : evidence.hosts) {
+    host.is_recent = false;
+  }
+  request_change(primary, ShardChangeKind::hand_over);
+  ASSERT_TRUE(run_policy());
+  EXPECT_EQ(get_entry().primary, backup);
+}
+
 TEST_F(PolicyTest, HandOverOfALostStoreDoesNotWaitForAFenceThatNeedsIt) {
   view.min_copies = 2;
   view.targets[to_integer(primary)].store_condition = StoreCondition::lost;

@@ -11,6 +11,8 @@ namespace {
 struct Load {
   uint64_t link_bytes_per_second = 0;
   bool writes_new_blocks = false;
+  // What both targets have in the writer's range before the resync.
+  enum class Range : uint8_t { holes, reserved, written } range = Range::holes;
 };
 
 class ResyncBesideABulkWriter : public testing::TestWithParam<Load> {
@@ -20,6 +22,15 @@ class ResyncBesideABulkWriter : public testing::TestWithParam<Load> {
   static constexpr uint64_t blocks_per_write = 64;
 
   void SetUp() override {
+    constexpr BlockIndex first_block = BlockIndex{initial_extent_count} * blocks_per_extent;
+    if (GetParam().range == Load::Range::written) {
+      write_blocks(cluster, first_block, uint64_t{extent_count} * blocks_per_extent - first_block);
+    } else if (GetParam().range == Load::Range::reserved) {
+      for (ExtentIndex extent = initial_extent_count; extent < extent_count; ++extent) {
+        get_service(cluster).reserve_blocks({extent, BlockMask::make_full()});
+      }
+      wait_for_last_commit(cluster);
+    }
     exclude_target_0(cluster);
     write_blocks(cluster, 0, initial_extent_count * blocks_per_extent);
     cluster.get_network()
@@ -77,6 +88,11 @@ INSTANTIATE_TEST_SUITE_P(Resync, ResyncBesideABulkWriter,
                          testing::Values(Load{10'000'000, true}, Load{10'000'000, false},
                                          Load{30'000'000, true}, Load{30'000'000, false},
                                          Load{125'000'000, true}, Load{125'000'000, false}));
+
+// K986. These writes add to the copy, but not to the live blocks.
+INSTANTIATE_TEST_SUITE_P(MappedRange, ResyncBesideABulkWriter,
+                         testing::Values(Load{30'000'000, true, Load::Range::reserved},
+                                         Load{30'000'000, true, Load::Range::written}));
 
 class ResyncWithAPausingJoiner : public ResyncBesideABulkWriter {};
 

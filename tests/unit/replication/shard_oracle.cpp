@@ -155,6 +155,10 @@ void OracleService::zero_blocks(const BlockSet& blocks) {
   append_record(ZeroBlocks{blocks}, {}, std::move(changes));
 }
 
+void OracleService::reserve_blocks(const BlockSet& blocks) {
+  append_record(ReserveBlocks{blocks}, {}, {});
+}
+
 void OracleService::append_record(RecordBody body, Bytes data, ShardOracle::Changes changes) {
   const RequestId id{HostId{draw_below(3)}, HostEpoch{1}, draw_below(4), oracle_.take_value()};
   std::vector<AppliedRequest> requests(oracle_.options.has_host_requests ? 1 : 0,

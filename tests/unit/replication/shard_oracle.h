@@ -77,6 +77,8 @@ class OracleService final : public ShardService {
   void request_quota(uint64_t block_count);
   void write_blocks(const std::vector<BlockIndex>& blocks);
   void zero_blocks(const BlockSet& blocks);
+  // Requires that `blocks` are holes.
+  void reserve_blocks(const BlockSet& blocks);
   void read_extent(ExtentIndex extent);
 
   void on_commit() override;

@@ -84,26 +84,43 @@ Task<Result<PinnedExtent>> ExtentMap::pin_extent(uint64_t disk_id, uint64_t disk
   if (!pin) {
     co_return forward_error(pin);
   }
-  const Result<MapEntry> entry = read_map_entry(*pin, disk_extent);
-  if (!entry) {
-    co_return forward_error(entry);
-  }
-  co_return PinnedExtent{std::move(*pin), get_address(get_mapping(*entry)), is_entry_lost(*entry)};
+  co_return make_pinned_extent(std::move(*pin), disk_extent);
+}
+
+Result<PinnedExtent> ExtentMap::make_pinned_extent(BlockPin pin, uint64_t disk_extent) const {
+  return read_map_entry(pin, disk_extent).map([&](MapEntry entry) {
+    return PinnedExtent{std::move(pin), get_address(get_mapping(entry)), is_entry_lost(entry)};
+  });
 }
 
 // I11: the pin is never upgraded. The map is read again after a failure, because a concurrent write
 // to the same hole may have taken the volume's last extent.
+//
+// The first attempt drops its pin, so that the next mapping of the block need not wait for the
+// caller's write. A trim can then free the empty extent, so a further attempt retains its pin.
 Task<Result<PinnedExtent>> ExtentMap::pin_mapped_extent(DiskWriteState& disk, uint64_t disk_extent,
                                                         const Cancellation& cancellation) {
-  for (Status status;; status = co_await disk.allocation_limiter.run_task(
-                           try_map_extent(disk, disk_extent, cancellation))) {
-    Result<PinnedExtent> extent = co_await pin_extent(disk.disk_id, disk_extent, cancellation);
+  Status status;
+  BlockPin pin;
+  for (bool is_retry = false;; is_retry = true) {
+    Result<PinnedExtent> extent = PinnedExtent{};
+    if (pin) {
+      extent = make_pinned_extent(std::move(pin), disk_extent);
+    } else {
+      extent = co_await pin_extent(disk.disk_id, disk_extent, cancellation);
+    }
     if (!extent || extent->address) {
       co_return extent;
     }
     if (!status) {
       co_return forward_error(status);
     }
+    extent->pin.unpin();
+    if (is_retry) {
+      increment_counter<"disk.mapping_retried">();
+    }
+    status = co_await disk.allocation_limiter.run_task(
+        try_map_extent(disk, disk_extent, cancellation, is_retry ? &pin : nullptr));
   }
 }
 
@@ -125,7 +142,7 @@ bool ExtentMap::try_map_hole(DiskWriteState& disk, uint64_t disk_extent) {
 }
 
 Task<Status> ExtentMap::try_map_extent(DiskWriteState& disk, uint64_t disk_extent,
-                                       const Cancellation& cancellation) {
+                                       const Cancellation& cancellation, BlockPin* retained_pin) {
   const DataShardIndex shard = get_home_shard(disk.disk_id, disk_extent);
   if (Status status = co_await allocator_.wait_for_extent(shard); !status) {
     co_return status;
@@ -138,20 +155,30 @@ Task<Status> ExtentMap::try_map_extent(DiskWriteState& disk, uint64_t disk_exten
   if (!pin) {
     co_return forward_error(pin);
   }
-  if (get_mapping(get_map_entry(pin->get_bytes(), disk_extent)) != 0) {
+  const Status status = co_await map_pinned_hole(shard, disk_extent, transaction, *pin);
+  if (status && retained_pin != nullptr) {
+    pin->downgrade_to_shared();
+    *retained_pin = std::move(*pin);
+  }
+  co_return status;
+}
+
+Task<Status> ExtentMap::map_pinned_hole(DataShardIndex shard, uint64_t disk_extent,
+                                        Transaction& transaction, BlockPin& pin) {
+  if (get_mapping(get_map_entry(pin.get_bytes(), disk_extent)) != 0) {
     increment_counter<"disk.hole_mapped_concurrently">();
     co_return {};
   }
-  if (Status status = co_await store_.ensure_block_space(*pin); !status) {
+  if (Status status = co_await store_.ensure_block_space(pin); !status) {
     co_return status;
   }
   // In an incomplete block, only an entry of zero is known to be unreliable.
-  if (get_map_entry(pin->get_bytes(), disk_extent) == 0) {
+  if (get_map_entry(pin.get_bytes(), disk_extent) == 0) {
     transaction.defer_write_back();
   }
   const auto position = co_await allocator_.allocate_extent(
       shard, transaction,
-      [&](VolumeExtent extent) { write_mapping(transaction, *pin, disk_extent, extent); });
+      [&](VolumeExtent extent) { write_mapping(transaction, pin, disk_extent, extent); });
   co_return position ? Status{} : forward_error(position);
 }
 

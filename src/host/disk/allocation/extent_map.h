@@ -110,7 +110,8 @@ class ExtentMap {
 
   Task<Result<PinnedExtent>> pin_extent(uint64_t disk_id, uint64_t disk_extent,
                                         const Cancellation& cancellation = no_cancellation);
-  // As pin_extent(), but first maps a zeroed extent in place of a hole.
+  // As pin_extent(), but first maps a zeroed extent in place of a hole. The result has an address,
+  // which a trim can free as soon as the caller drops the pin.
   Task<Result<PinnedExtent>> pin_mapped_extent(DiskWriteState& disk, uint64_t disk_extent,
                                                const Cancellation& cancellation = no_cancellation);
   // Zeroes and frees the mapped extents in [begin, end). Only a truncation clears opaque flags.
@@ -130,9 +131,14 @@ class ExtentMap {
   }
 
   JournalPosition get_change_position(uint64_t layer_id, DiskRange range) const;
-  // May leave the hole unmapped, if the extent that it waited for is gone.
+  Result<PinnedExtent> make_pinned_extent(BlockPin pin, uint64_t disk_extent) const;
+  // May leave the hole unmapped, if the extent that it waited for is gone. On success, a
+  // `retained_pin` that is not null receives the map block's pin, downgraded to shared.
   Task<Status> try_map_extent(DiskWriteState& disk, uint64_t disk_extent,
-                              const Cancellation& cancellation);
+                              const Cancellation& cancellation, BlockPin* retained_pin);
+  // The same, with a transaction and the map block's exclusive pin.
+  Task<Status> map_pinned_hole(DataShardIndex shard, uint64_t disk_extent, Transaction& transaction,
+                               BlockPin& pin);
   // These two take a range within one map block.
   Task<Status> free_block_range(DiskWriteState& disk, uint64_t begin, uint64_t end,
                                 const TrimOptions& options, const Cancellation& cancellation);

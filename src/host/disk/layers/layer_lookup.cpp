@@ -52,7 +52,9 @@ Task<> LayerLookup::find_blocks(LayerIds layer_ids, uint64_t disk_extent, BlockM
   BlockMask remaining = blocks;
   for (size_t index = 0; index < layer_ids.size() && !remaining.is_empty(); ++index) {
     const BlockIndex map_block = get_map_block(layer_ids[index], disk_extent);
-    Result<BlockPin> pin = store_.get_volume().try_pin_block(map_block, LockMode::shared);
+    Result<BlockPin> pin = head_pin_
+                               ? std::move(head_pin_)
+                               : store_.get_volume().try_pin_block(map_block, LockMode::shared);
     if (!*pin || is_block_damaged(pin->get_bytes())) {
       pin->unpin();
       pin = co_await store_.pin_block(map_block, LockMode::shared);

@@ -46,7 +46,9 @@ class LayerLookup {
     BlockMask blocks;  // Those that this layer provides; empty without an `address`.
   };
 
-  explicit LayerLookup(MetadataStore& store) : store_(store) {}
+  // `head_pin` is empty, or the shared pin of the first layer's map block.
+  explicit LayerLookup(MetadataStore& store, BlockPin head_pin = {})
+      : store_(store), head_pin_(std::move(head_pin)) {}
 
   // Call it once. The masks of all layers that are not cached are fetched concurrently.
   Task<> find_blocks(LayerIds layer_ids, uint64_t disk_extent, BlockMask blocks,
@@ -72,6 +74,7 @@ class LayerLookup {
   Task<BlockMask> find_lost_blocks(uint64_t layer_id, uint64_t disk_extent);
 
   MetadataStore& store_;
+  BlockPin head_pin_;
   boost::container::small_vector<Layer, 4> layers_;
   BlockMask unknown_blocks_;
   Status failure_;

@@ -103,14 +103,15 @@ Task<Status> LayerWriter::modify_partial_block(uint64_t offset, uint32_t length,
 Task<Result<PinnedExtent>> LayerWriter::copy_up_block(uint64_t offset, bool needs_extent) {
   const ByteRange range{static_cast<uint32_t>(offset % extent_size / block_size * block_size),
                         block_size};
-  for (Status status;; status = co_await map_head_extent(offset / extent_size)) {
-    if (!status) {
-      co_return forward_error(status);
+  for (Result<PinnedExtent> mapped = PinnedExtent{};;
+       mapped = co_await io_.get_map().pin_mapped_extent(head_, offset / extent_size)) {
+    if (!mapped) {
+      co_return forward_error(mapped);
     }
-    LayerLookup lookup(store_);
+    LayerLookup lookup(store_, std::move(mapped->pin));
     co_await lookup.find_blocks(layer_ids_, offset / extent_size, range.get_blocks(),
                                 LayerLookup::Precision::exact);
-    if (status = lookup.get_status(); !status) {
+    if (const Status status = lookup.get_status(); !status) {
       co_return forward_error(status);
     }
     const std::span<const LayerLookup::Layer> layers = lookup.get_layers();
@@ -125,7 +126,7 @@ Task<Result<PinnedExtent>> LayerWriter::copy_up_block(uint64_t offset, bool need
       continue;
     }
     if (is_inherited) {
-      if (status = co_await copy_block(*provider->address, *address, range); !status) {
+      if (const Status status = co_await copy_block(*provider->address, *address, range); !status) {
         co_return forward_error(status);
       }
     }
@@ -147,11 +148,6 @@ Task<Status> LayerWriter::copy_block(ExtentAddress source, ExtentAddress destina
     volume.execute_direct(destination, range, std::move(copy), std::move(done));
   });
   co_return result.map([](const Bytes&) {});
-}
-
-Task<Status> LayerWriter::map_head_extent(uint64_t disk_extent) {
-  const Result<PinnedExtent> extent = co_await io_.get_map().pin_mapped_extent(head_, disk_extent);
-  co_return extent.map([](const PinnedExtent&) {});
 }
 
 // The whole blocks come first: on a full store they release the space that the rest needs.
@@ -217,11 +213,9 @@ Task<Status> LayerWriter::zero_head_blocks(uint64_t offset, uint32_t length, Zer
   if (has_dirty_bitmaps_) {
     co_await try_mark_extent(disk_extent, mode);
   }
-  for (Status status;; status = co_await map_head_extent(disk_extent)) {
-    if (!status) {
-      co_return status;
-    }
-    Result<PinnedExtent> head = co_await io_.get_map().pin_extent(head_.disk_id, disk_extent);
+  for (Task<Result<PinnedExtent>> pinning = io_.get_map().pin_extent(head_.disk_id, disk_extent);;
+       pinning = io_.get_map().pin_mapped_extent(head_, disk_extent)) {
+    Result<PinnedExtent> head = co_await pinning;
     if (!head) {
       co_return forward_error(head);
     }

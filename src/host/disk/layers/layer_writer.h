@@ -48,7 +48,6 @@ class LayerWriter {
   // with lost blocks is not merged, and is returned without a pin.
   Task<Result<PinnedExtent>> copy_up_block(uint64_t offset, bool needs_extent);
   Task<Status> copy_block(ExtentAddress source, ExtentAddress destination, ByteRange range);
-  Task<Status> map_head_extent(uint64_t disk_extent);
 
   // Takes a range of whole blocks.
   Task<Status> zero_blocks(uint64_t begin, uint64_t end, ZeroMode mode,

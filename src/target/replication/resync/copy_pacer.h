@@ -3,7 +3,8 @@
 // Copied data shares the source's thread and the joiner's log with the foreground. While the shard
 // is busy, a small window bounds the latency that the copy adds. An overload would then stop the
 // copy, so it also gets a share of the bytes that the foreground commits. Each block that
-// the shard gains entitles it to two in all, so it ends within about twice the initial live blocks.
+// a write adds to the copy entitles it to two in all, so it ends within about twice its initial
+// size.
 #pragma once
 
 #include <algorithm>
@@ -21,7 +22,7 @@ class CopyPacer {
     uint32_t read_block_count = 0;
   };
 
-  // `new_byte_count` of these bytes have added to the live blocks.
+  // `new_byte_count` of these bytes are new to the copy; see ResyncSource::is_new_block().
   void record_foreground_bytes(uint64_t byte_count, TimePoint now, uint64_t new_byte_count = 0) {
     foreground_rate_.record_blocks(byte_count / block_size, now);
     const uint64_t share = (byte_count - new_byte_count) / share_divisor + 2 * new_byte_count;

@@ -423,20 +423,34 @@ std::vector<BlockSet> ResyncSource::abandon_unreadable_blocks() {
   return blocks;
 }
 
-// The store counts a whole batch at its commit, so its first records are taken for the new ones.
-uint64_t ResyncSource::take_new_bytes(ByteView data) {
-  const uint64_t live_count = core_.store.get_live_block_count();
-  const uint64_t previous_count = std::min(known_block_count_, live_count);
-  known_block_count_ = std::min(live_count, previous_count + data.size() / block_size);
-  return (known_block_count_ - previous_count) * block_size;
+bool ResyncSource::is_before_cursor(ExtentIndex extent) const {
+  return is_stamp_extent(extent)
+             ? pass_ != Pass::discards
+             : pass_ == Pass::data && extent < next_scan_start_.value_or(max_extent_count);
+}
+
+bool ResyncSource::is_new_block(BlockIndex block) const {
+  const auto [extent, mask] = BlockSet::make_single(block);
+  return !core_.store.has_block_data(block) ||
+         (!is_before_cursor(extent) &&
+          !core_.store.get_changed_blocks(extent, get_base_lsn(extent)).intersects(mask));
+}
+
+void ResyncSource::count_appended_record(const RecordHeader& header) {
+  const auto* write = std::get_if<WriteBlocks>(&header.body);
+  if (write == nullptr || is_suspended_) {
+    return;
+  }
+  const uint64_t new_count = std::ranges::count_if(
+      write->blocks, [this](BlockIndex block) { return is_new_block(block); });
+  pacer_.record_foreground_bytes(write->blocks.size() * block_size, core_.get_time(),
+                                 new_count * block_size);
 }
 
 void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
-  const uint64_t new_byte_count = take_new_bytes(data);
   if (is_suspended_) {
     return;
   }
-  pacer_.record_foreground_bytes(data.size(), core_.get_time(), new_byte_count);
   copy_timer_->start_unless_pending({});
   const Lsn lsn = header.position.lsn;
   if (const auto* write = std::get_if<WriteBlocks>(&header.body)) {
@@ -449,7 +463,6 @@ void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
   } else if (const auto* zero = std::get_if<ZeroBlocks>(&header.body)) {
     forward_blocks({.blocks = zero->blocks, .source_lsn = lsn});
   } else if (const auto* reserve = std::get_if<ReserveBlocks>(&header.body)) {
-    known_block_count_ = core_.store.get_live_block_count();  // They have no data to copy.
     forward_blocks(
         {.blocks = reserve->blocks, .source_lsn = lsn, .reserved = reserve->blocks.mask});
   }
@@ -457,11 +470,8 @@ void ResyncSource::forward_record(const RecordHeader& header, ByteView data) {
 
 void ResyncSource::forward_blocks(CopyBlocks message) {
   const BlockSet blocks = message.blocks;
-  const bool is_before_cursor =
-      is_stamp_extent(blocks.extent)
-          ? pass_ != Pass::discards
-          : pass_ == Pass::data && blocks.extent < next_scan_start_.value_or(max_extent_count);
-  if (!(message.contents.mapped | message.reserved).is_empty() && !is_before_cursor) {
+  if (!(message.contents.mapped | message.reserved).is_empty() &&
+      !is_before_cursor(blocks.extent)) {
     return;
   }
   increment_counter<"replication.resync_forwarded">();

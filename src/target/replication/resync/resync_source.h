@@ -46,6 +46,8 @@ class ResyncSource {
                Callback<const PeerRequest&> send_request);
   ~ResyncSource();
 
+  // Call before the store has committed the record. It entitles the copy to its share.
+  void count_appended_record(const RecordHeader& header);
   // Call in log order, once the store has committed the record.
   void forward_record(const RecordHeader& header, ByteView data);
   // Counts a record that is sent after the copy toward the backlog.
@@ -109,7 +111,10 @@ class ResyncSource {
   void finish_read(std::list<PendingRead>::iterator read, const RepairedRead& result);
   // Returns the blocks of `unreadable` whose read must be repeated.
   BlockMask record_read_result(const BlockSet& blocks, BlockMask unreadable);
-  uint64_t take_new_bytes(ByteView data);
+  // Whether the writes to `extent` are forwarded.
+  bool is_before_cursor(ExtentIndex extent) const;
+  // Whether a write of `block` is its first data, or adds it to those that the cursor has to send.
+  bool is_new_block(BlockIndex block) const;
   void forward_blocks(CopyBlocks message);
   void send_blocks(CopyBlocks message, uint64_t& byte_count);
 
@@ -127,8 +132,6 @@ class ResyncSource {
   Pass pass_{};
   CopyPacer pacer_;
   JoinerRate joiner_rate_{core_.context.loop};
-  // The live blocks that take_new_bytes() has accounted for.
-  uint64_t known_block_count_ = core_.store.get_live_block_count();
   std::optional<ExtentIndex> next_scan_start_;
   std::deque<BlockSet> scanned_extents_;  // With the blocks that the pass considers.
   bool is_comparing_lists_ = false;       // In the current pass.
