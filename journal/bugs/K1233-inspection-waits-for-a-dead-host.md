@@ -2,12 +2,11 @@
 
 - **Found by** a model that read the journal of [K56](K56-listing-fences-paused-host.md), whose cost it is.
 - **Cause.** A passive request never made its holder awaited.
-- **Fix.** It does after `stall_timeout`. If the holder has no session, as after its process has exited, it does at once. Only silence toward the monitors then counts, and not a lack of progress, so resets of one link fence nobody early.
-- **Rejected.** An ordinary wait, which is K56: `disk list` fenced a host that had paused for 2 s.
-- **Cost.** An inspection gets a host fenced that pauses for 15 s, or that has crashed and is not back within `fence_timeout`. The latter's crash log is then void, as after any other wait for it.
-  A lock request cannot be withdrawn, so that also holds after the command's timeout.
-- **Tests.** `InspectedHost` in `disk_test`, and `test_disk_info_does_not_wait_for_a_crashed_writer`. Three tests that expect no awaited host now isolate their host instead of closing its sessions:
-  `OnlyARequestBehindAnInspectionMakesItAwaited`, `AScanThatWaitsForItsPageBlocksNoRenameAndIsRepeated` and `ReadingASnapshotGetsNoHostFenced`.
+- **Fix.** It does after `stall_timeout`.
+- **Rejected.** An ordinary wait, which is K56: `disk list` fenced a host that had paused for 2 s. Commit 1bd9fa86 also counted a holder without a session at once. A backup or a monitoring script then fenced a
+  crashed host that took over 1.5 s to restart, which voided its crash log and failed its VMs. Three tests forbid that.
+- **Cost.** An inspection gets a host fenced that is silent for 15 s. A lock request cannot be withdrawn, so that also holds after the command's timeout.
+- **Tests.** `InspectedHost` in `disk_test`, and `test_disk_info_does_not_wait_for_a_crashed_writer`.
 
 ## K1243
 

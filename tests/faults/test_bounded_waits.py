@@ -62,7 +62,7 @@ def test_crash_of_an_idle_host_does_not_delay_a_drain(unstarted_cluster):
 
 def test_disk_info_does_not_wait_for_a_crashed_writer(unstarted_cluster):
     cluster = unstarted_cluster
-    cluster.start_cluster(settings=NO_IDLE_FENCE_SETTINGS)
+    cluster.start_cluster(settings=[*NO_IDLE_FENCE_SETTINGS, "stall_timeout=5s"])
     host, disk = cluster.hosts[1], cluster.create_disk()
     handle = connect_handle(host, disk)
     handle.pwrite(bytes(BLOCK_SIZE), 0, nbd.CMD_FLAG_FUA)

@@ -16,7 +16,7 @@ void HostSessions::start_accepting() {
 }
 
 void HostSessions::send_message(HostId host, const PrimaryMessage& message) {
-  if (has_session(host)) {
+  if (to_integer(host) < sessions_.size() && sessions_[to_integer(host)].peer != nullptr) {
     Peer& peer = *sessions_[to_integer(host)].peer;
     peer.has_new_reply = peer.has_new_reply || is_acknowledgement(message);
     peer.connection->send(message);
@@ -24,7 +24,7 @@ void HostSessions::send_message(HostId host, const PrimaryMessage& message) {
 }
 
 void HostSessions::close_session(HostId host) {
-  if (has_session(host)) {
+  if (to_integer(host) < sessions_.size() && sessions_[to_integer(host)].peer != nullptr) {
     close_peer(sessions_[to_integer(host)].peer_id);
   }
 }

@@ -45,9 +45,6 @@ class HostSessions final : public HostSender {
 
   void start_accepting();
   void send_message(HostId host, const PrimaryMessage& message) override;
-  bool has_session(HostId host) const {
-    return to_integer(host) < sessions_.size() && sessions_[to_integer(host)].peer != nullptr;
-  }
   void close_session(HostId host);
   void resume_input();
   // Closes the connections that have sent nothing for `timeout`. Sends a Pong to each host whose

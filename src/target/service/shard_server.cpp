@@ -468,17 +468,8 @@ class ShardServer final : public ShardService, HostSessions::Delegate, LockMaste
     };
     locks_.for_each_blocker(add_blocker, context_.node.settings.stall_timeout);
     advisory_locks_.for_each_blocker(add_blocker);
-    const BlockerTracker::Blockers blockers = blockers_.classify_hosts(awaited, now);
-    // I24: a paused holder keeps its session. One without a session may be dead, so a passive wait
-    // for it counts at once, but only with its silence toward the monitors.
-    locks_.for_each_blocker(
-        [&](HostId waiter, HostId holder) {
-          if (!sessions_.has_session(holder)) {
-            add_blocker(waiter, holder);
-          }
-        },
-        /*passive_timeout=*/0s);
-    FencingReport report{fencer_.list_fenced_hosts(), get_identities(awaited),
+    const BlockerTracker::Blockers blockers = blockers_.classify_hosts(std::move(awaited), now);
+    FencingReport report{fencer_.list_fenced_hosts(), get_identities(blockers.awaited),
                          get_identities(blockers.unresponsive)};
     report.waiting_reason = fencer_.get_waiting_reason();
     verifier_.fill_report(*view_, report);

@@ -351,7 +351,7 @@ TEST_F(LayerIoTest, ReadingASnapshotGetsNoHostFenced) {
   ASSERT_TRUE(create_snapshots(1, {"clone@new"}));
   simulator.run_for(10s);
   DiskHandle& snapshot = open_disk(2, "clone@new");
-  isolate_host(1);
+  crash_host(1);
   Bytes data(block_size);
   std::optional<Status> status;
   snapshot.read(0, data, [&](Status result) { status = result; });

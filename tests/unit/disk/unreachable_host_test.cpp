@@ -53,7 +53,7 @@ TEST_F(UnreachableHost, OnlyARequestBehindAnInspectionMakesItAwaited) {
   DiskHandle& disk = cluster.create_and_open_disk(1, "a", gibibyte);
   ASSERT_TRUE(cluster.write_extents(cluster.open_disk(0, "a"), 0, 1, 1));
   cluster.simulator.run_for(3s);
-  cluster.isolate_host(0);
+  cluster.crash_host(0);
   const auto description = start_operation<Result<DiskDescription>>(
       [&](auto done) { cluster.get_manager(1).describe_disk("a", done); });
   const auto report = start_operation<Result<DiskCheckReport>>(
@@ -85,16 +85,7 @@ class InspectedHost : public UnreachableHost {
   const FencingReport& get_report() const { return cluster.logs[0]->report; }
 };
 
-TEST_F(InspectedHost, IsAwaitedAtOnceIfItsSessionHasEnded) {
-  cluster.crash_host(0);
-  start_inspection();
-  cluster.simulator.run_for(200ms);
-  EXPECT_EQ(get_report().awaited_hosts.size(), 1);
-  cluster.simulator.run_for(5s);
-  EXPECT_TRUE(get_report().unresponsive_hosts.empty());
-}
-
-TEST_F(InspectedHost, IsAwaitedAfterTheStallTimeoutOtherwise) {
+TEST_F(InspectedHost, IsAwaitedAfterTheStallTimeout) {
   cluster.isolate_host(0);
   start_inspection();
   cluster.simulator.run_for(Settings{}.stall_timeout - 1s);
@@ -107,7 +98,7 @@ TEST_F(UnreachableHost, AScanThatWaitsForItsPageBlocksNoRenameAndIsRepeated) {
   ASSERT_TRUE(cluster.create_disks(1, {"a"}, gibibyte));
   cluster.simulator.run_for(100ms);
   ASSERT_TRUE(cluster.create_disks(0, {"c"}, gibibyte));
-  cluster.isolate_host(0);
+  cluster.crash_host(0);
   const auto disks = start_operation<Result<std::vector<DiskInfo>>>(
       [&](auto done) { cluster.get_manager(2).list_disks(done); });
   const auto report = start_operation<Result<DiskCheckReport>>(
