@@ -13,6 +13,24 @@ no return, after which it does not fail, and that the remaining work can be comp
 
 A first guess was that only the detach can fail after a pivot. Nova's calls to Cinder can too (K1180).
 
+## A swap whose pivot is unconfirmed
+
+Between the request for a pivot and Nova's record, only the running QEMU knows which disk is current (K1181, K1182, K1494).
+
+| Option | Result |
+|---|---|
+| Compare the domain's XML with Nova's records | Was the fix of K1181. The domain is transient during the copy, so a stop removes the evidence: 4 of 4 runs reverted the volume |
+| Define transient domains at the start of nova-compute | Not built. The domain can stop before that, and an evacuation cannot see it |
+| A file on the node | Not built. An evacuation cannot see it |
+| A mark in the instance's metadata | Not built. The driver is not told when Nova has recorded the swap, so it could not remove the mark |
+| **A mark in the old volume's connection information** | Chosen. Nova's record of the swap overwrites that field in the same write, and so does the operator's repair |
+
+The mark is written after the copy, so a crash during a long copy blocks nothing. The driver has its own copy of Nova's short sequence, because that one has no
+step between the copy and the pivot, and restores the old definition after any error.
+
+A restarted libvirtd is believed only if it lists the new source. It saves the request after it has sent it to QEMU, so it could take a completed pivot for a
+cancelled job. This comes from a model's recollection of libvirt's code, and was not reproduced. That case keeps the mark.
+
 ## A reimage of a volume with snapshots
 
 | Option | Result |

@@ -556,6 +556,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1490](K1490-second-vm-takes-an-idle-attachment.md): A second VM wrote through the alias of an idle one
 - [K1492](K1492-log-lacks-the-end-of-a-run.md): A migration left a stale VM if the domain's log lacked its end
 - [K1493](K1493-lost-reply-leaks-an-alias.md): A lost reply to the hook's attach blocked every later start
+- [K1494](K1494-crash-during-the-pivot-reverts-a-retype.md): A crash of libvirtd or nova-compute during a retype's pivot reverts the volume
 - [K1451](K1451-interrupted-detach.md): Some interrupted detaches cannot be repeated (open)
 - [K1452](K1452-former-runtime-directory.md): A former runtime directory counts as current
 - [K1460](K1460-steady-load-hides-a-slow-link.md): A steady load hides a slow link
@@ -598,3 +599,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1571](K1571-busy-reader-prevents-a-move.md): A disk could not move beside a busy reader
 - [K1590](K1590-upgrade-leaves-no-vm-record.md): After the upgrade from 0.3.0, a second VM takes an idle VM's attachment (open)
 - [K1591](K1591-late-release-detaches-the-next-domain.md): The late release of a failed start detached the next domain of that name
+- [K1580](K1580-cinder-deletes-the-destination-of-a-running-swap.md): Cinder could delete the destination of a running swap

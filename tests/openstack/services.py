@@ -139,6 +139,14 @@ class Services:
         )
 
     @staticmethod
+    def kill_libvirt_process(node_name: str, pid_path: str) -> None:
+        """`pid_path` is relative to the node's /run."""
+        os.kill(int(Path("/srv", node_name, "run", pid_path).read_text()), signal.SIGKILL)
+
+    def start_libvirtd(self, node_name: str) -> None:
+        self.run_on_node(node_name, "sh", "-c", "libvirtd --listen --daemon >/dev/null 2>&1")
+
+    @staticmethod
     @contextlib.contextmanager
     def hold_detaches() -> Iterator[Callable[[], bool]]:
         """Delays Nova's `fencevol detach`. Yields a function that tells whether one waits."""

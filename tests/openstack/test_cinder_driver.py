@@ -102,7 +102,7 @@ def create_driver(config_path):
 
 def make_volume(size=1, **fields):
     defaults = {"_name_id": None, "volume_type_id": None, "encryption_key_id": None}
-    defaults |= {"attach_status": "detached", "glance_metadata": {}}
+    defaults |= {"attach_status": "detached", "glance_metadata": {}, "migration_status": None}
     defaults["volume_type"] = objects.VolumeType(extra_specs={})
     return objects.Volume(id=str(uuid.uuid4()), size=size, **{**defaults, **fields})
 
@@ -275,6 +275,26 @@ def test_open_volume_is_neither_deleted_nor_replaced(cluster, driver):
     run_qemu_io(cluster, volume, "read -P 1 1M 4K")
     driver.delete_volume(volume)
     assert volume.id not in cluster.run_cli("disk", "list")
+
+
+@pytest.mark.parametrize("is_swap_running", [True, False])
+def test_deletion_does_not_wait_for_the_guest_of_a_running_swap(cluster, driver, is_swap_running):
+    attachments = [objects.VolumeAttachment()] if is_swap_running else []
+    volume = create_volume(driver, migration_status=f"target:{uuid.uuid4()}")
+    volume.volume_attachment = objects.VolumeAttachmentList(objects=attachments)
+    token = cluster.run_cli("attach", volume.name).strip()
+
+    def stop_guest_if_busy(*arguments, **options):
+        try:
+            return run_fencevol(*arguments, **options)
+        except CommandError as error:
+            if error.code == "busy":
+                cluster.try_cli("detach", token)
+            raise
+
+    with intercept_commands(stop_guest_if_busy), contextlib.suppress(exception.VolumeIsBusy):
+        driver.delete_volume(volume)
+    assert (volume.name in list_disk_names(cluster, volume)) == is_swap_running
 
 
 def test_reimage_keeps_the_snapshots(cluster, driver):

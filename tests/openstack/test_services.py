@@ -3,12 +3,13 @@
 import json
 import re
 import time
+from pathlib import Path
 
 import pytest
 
-from cloud import OPERATION_TIMEOUT, Cloud, Server, build_guest_image
+from cloud import OPERATION_TIMEOUT, POLL_INTERVAL, Cloud, Server, build_guest_image
 from harness import GIB, MIB, create_cluster, run_command, wait_until
-from services import COMPUTE_NAMES, LOG_DIRECTORY, LOGIN, Services
+from services import COMPUTE_NAMES, LOG_DIRECTORY, LOGIN, Services, run_setup
 
 
 @pytest.fixture(scope="session")
@@ -322,6 +323,54 @@ def test_retype_survives_an_outage_of_cinder_after_the_pivot(cloud, local_server
     verify_retype(cloud, local_server, volume_id)
 
 
+def verify_refusal(cloud, server, action, **options):
+    """Waits for the action's last log line, because a rollback resets the task state twice."""
+    body = {action: options or None}
+    response = cloud.send_request("compute", "POST", f"{server.path}/action", json=body)
+    request_id = response.headers["x-openstack-request-id"]
+    pattern = rf"{request_id}.*(Exception during message|Reboot failed but).*may have been swapped"
+
+    def is_refused():
+        time.sleep(POLL_INTERVAL)
+        logs = [(LOG_DIRECTORY / f"{name}.log").read_text() for name in COMPUTE_NAMES]
+        if not any(re.search(pattern, log) for log in logs):
+            return False
+        return not cloud.call_nova("GET", server.path)["server"]["OS-EXT-STS:task_state"]
+
+    wait_until(is_refused, f"{action} is refused", OPERATION_TIMEOUT)
+
+
+def start_slow_pivot(cloud, server, volume_id):
+    """Returns during the pivot. It waits for the guest's requests, which the rate limit delays."""
+    path = Path("/srv", server.get_node_name(), "run/libvirt/qemu", f"{server.domain_name}.xml")
+    cloud.cluster.run_cli("disk", "set", f"volume-{volume_id}", "--iops-limit=2")
+    cloud.run_volume_action(volume_id, "os-retype", new_type="second", migration_policy="on-demand")
+    deadline = time.monotonic() + OPERATION_TIMEOUT
+    while "ready='pivot'" not in path.read_text():
+        assert time.monotonic() < deadline, f"{path} shows no pivot"
+        time.sleep(0.001)
+
+
+def find_destination_id(cloud, volume_id):
+    volumes = cloud.call_cinder("GET", "volumes/detail?all_tenants=1")["volumes"]
+    [volume] = [volume for volume in volumes if volume["migration_status"] == f"target:{volume_id}"]
+    return volume["id"]
+
+
+def repair_swap(cloud, server, volume_id, keeps_old_volume):
+    """Follows the guide, and starts the instance."""
+    options = {"new_volume": find_destination_id(cloud, volume_id), "error": keeps_old_volume}
+    cloud.run_volume_action(volume_id, "os-migrate_volume_completion", **options)
+    cloud.call_nova("POST", f"{server.path}/action", **{"os-resetState": {"state": "active"}})
+    server.run_action("os-stop", "SHUTOFF")
+    connector_path = Path("/tmp/connector.json")
+    connector_path.write_text(json.dumps({"host": server.get_node_name()}))
+    arguments = [server.path.partition("/")[2], volume_id, connector_path]
+    run_setup("nova-manage", "volume_attachment", "refresh", *arguments)
+    server.run_action("os-start")
+    server.wait_for_writes(volume_id)
+
+
 def test_crash_of_nova_after_the_pivot_reverts_nothing(cloud, local_server):
     server = local_server
     with cloud.services.hold_detaches() as is_detach_held:
@@ -329,16 +378,75 @@ def test_crash_of_nova_after_the_pivot_reverts_nothing(cloud, local_server):
         wait_until(is_detach_held, "Nova detaches the old disk", OPERATION_TIMEOUT)
         cloud.services.restart_compute_service(server.get_node_name())
     number = server.wait_for_writes(volume_id)
-    server.run_action("reboot", type="HARD")
+    verify_refusal(cloud, server, "reboot", type="HARD")
+    verify_refusal(cloud, server, "reboot", type="SOFT")
+    verify_refusal(cloud, server, "os-migrateLive", host=None, block_migration="auto")
     server.wait_for_writes(volume_id)
     assert all(found == 0 or found >= number for [found] in server.list_reports("found", volume_id))
     [entry] = list_tokens(cloud, server.get_node_name())
     assert entry["disk"] != f"volume-{volume_id}"
-    server.run_action("migrate")
-    server.run_action("shelve", "SHELVED")
-    actions = cloud.call_nova("GET", f"{server.path}/os-instance-actions")["instanceActions"]
-    failed_actions = {action["action"] for action in actions if action["message"] == "Error"}
-    assert failed_actions >= {"migrate", "shelve"}
+    verify_refusal(cloud, server, "migrate")
+    server.wait_for_status("ACTIVE")
+    verify_refusal(cloud, server, "shelve")
+    server.wait_for_status("SHELVED")
+
+
+def test_retype_survives_a_crash_of_libvirtd_during_the_pivot(cloud, local_server):
+    server, node_name = local_server, local_server.get_node_name()
+    volume_id = plug_volume(cloud, server)
+    log_path = LOG_DIRECTORY / f"{node_name}.log"
+    offset = len(log_path.read_bytes())
+    start_slow_pivot(cloud, server, volume_id)
+    cloud.services.kill_libvirt_process(node_name, "libvirtd.pid")
+    try:
+        wait_until(
+            lambda: re.search(b"Failed to swap|waits for libvirt", log_path.read_bytes()[offset:]),
+            "a call to libvirt has failed",
+            OPERATION_TIMEOUT,
+        )
+    finally:
+        cloud.services.start_libvirtd(node_name)
+    cloud.wait_for_volume(volume_id, "in-use", volume_type="second")
+    assert server.domain_name in cloud.services.run_on_node(
+        node_name, "virsh", "list", "--persistent"
+    )
+    verify_retype(cloud, server, volume_id)
+
+
+def test_crash_of_nova_during_the_pivot_reverts_nothing(cloud, server, root_volume, guest_image):
+    """The domain is transient, so nothing of it remains after its stop."""
+    node_name = server.get_node_name()
+    server.wait_for_writes(root_volume)
+    start_slow_pivot(cloud, server, root_volume)
+    cloud.services.restart_compute_service(node_name)
+    number = server.wait_for_writes(root_volume)
+    server.run_action("os-stop", "SHUTOFF")
+    verify_refusal(cloud, server, "os-start")
+    verify_refusal(cloud, server, "shelve")
+    verify_refusal(cloud, server, "reboot", type="HARD")
+    cloud.run_volume_action(root_volume, "os-reset_status", status="in-use")  # For Nova's API.
+    verify_refusal(cloud, server, "rebuild", imageRef=guest_image)
+    cloud.update_compute_service(node_name, forced_down=True)
+    try:
+        verify_refusal(cloud, server, "evacuate", host=server.get_other_node_name())
+    finally:
+        cloud.update_compute_service(node_name, forced_down=False)
+    assert [list_tokens(cloud, name) for name in COMPUTE_NAMES] == [[], []]
+    repair_swap(cloud, server, root_volume, keeps_old_volume=False)
+    assert server.list_reports("found", root_volume)[-1][0] >= number
+
+
+def test_crash_of_qemu_during_the_pivot_keeps_both_disks(cloud, local_server):
+    server, node_name = local_server, local_server.get_node_name()
+    volume_id = plug_volume(cloud, server)
+    start_slow_pivot(cloud, server, volume_id)
+    cloud.services.kill_libvirt_process(node_name, f"libvirt/qemu/{server.domain_name}.pid")
+    server.run_action("os-stop", "SHUTOFF")  # It waits for the end of the swap.
+    cloud.run_volume_action(volume_id, "os-reset_status", status="in-use")  # For Nova's API.
+    verify_refusal(cloud, server, "rescue")
+    verify_refusal(cloud, server, "reboot", type="HARD")
+    assert get_disk_info(cloud, find_destination_id(cloud, volume_id))["attachments"] == []
+    repair_swap(cloud, server, volume_id, keeps_old_volume=True)
 
 
 def test_deletion_of_an_instance_survives_an_outage_of_the_host(cloud, guest_image):

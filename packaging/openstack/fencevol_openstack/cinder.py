@@ -196,8 +196,11 @@ class FencevolDriver(driver.VolumeDriver):  # type: ignore[misc]
             pass
 
     def delete_volume(self, volume: Any) -> None:
+        # Cinder deletes a migration's destination if its request to Nova has failed, although the
+        # swap may run. Once the guest has closed that disk, it may be the only current one.
+        is_swap_running = volume.is_migration_target() and len(volume.volume_attachment) > 0
         try:
-            self.disks.delete_volume(volume.name)
+            self.disks.delete_volume(volume.name, waits_if_busy=not is_swap_running)
         except CommandError as error:
             if error.code == "busy":
                 LOG.warning("Cannot delete %s: %s", volume.name, error)

@@ -123,11 +123,11 @@ class Disks:
     def set_limits(self, name: str, limits: dict[str, int]) -> None:
         self.run_command("disk set", name, retried_codes=TRANSIENT_CODES, **limits)
 
-    def delete_volume(self, name: str) -> None:
+    def delete_volume(self, name: str, waits_if_busy: bool = True) -> None:
         """Raises `busy` only while the volume still has its content and its name."""
         disks = self._delete_temporary_disks(name, BUSY_CODES)
         for disk in sorted(disks, key=lambda disk: disk.role == "current"):
-            self._mark_as_deleted(disk)
+            self._mark_as_deleted(disk, BUSY_CODES if waits_if_busy else TRANSIENT_CODES)
         with log_cleanup_error():
             self._finish_operations(name)
 
@@ -279,10 +279,10 @@ class Disks:
                     self._mark_as_deleted(disk)
                     self._finish_operations(name)
 
-    def _mark_as_deleted(self, disk: VolumeDisk) -> None:
+    def _mark_as_deleted(self, disk: VolumeDisk, codes: Collection[str] = BUSY_CODES) -> None:
         deleted_name = make_disk_name(disk.volume_name, "deleted")
         with ignore_error("not_found"), ignore_error("already_exists"):  # A lost answer.
-            self.run_command("disk rename", disk.name, deleted_name, retried_codes=BUSY_CODES)
+            self.run_command("disk rename", disk.name, deleted_name, retried_codes=codes)
 
     def _list_snapshots(self, name: str, prefix: str) -> list[str]:
         """Returns their full names, from the oldest."""

@@ -1,8 +1,7 @@
 """Makes the end of a volume swap wait for Cinder.
 
 After the pivot, Nova makes three calls to Cinder. If one fails, Nova keeps the old volume in its
-records, and the next reboot reverts the guest's disk. The wait has no timeout: it holds the
-instance's lock, which also keeps that reboot from starting.
+records, and the instance needs an operator. The wait has no timeout, and holds the instance's lock.
 """
 
 import functools
@@ -15,6 +14,8 @@ from cinderclient import exceptions as client_exceptions
 from nova.exception import CinderConnectionFailed
 from nova.volume import cinder
 from oslo_log import log
+
+from fencevol_openstack import swap_marks
 
 RETRY_INTERVAL = 2.0
 LOG = log.getLogger(__name__)
@@ -70,7 +71,18 @@ def wrap_method(name: str, wrapper: Callable[..., Any]) -> None:
     setattr(cinder.API, name, call_cinder)
 
 
+def report_completion(
+    api: Any, context: Any, old_id: str, new_id: str, error: bool = False,
+    function: Callable[..., Any] = cinder.API.migrate_volume_completion,
+) -> Any:
+    """Cinder deletes the new volume after an error, so the old one must be the current one."""
+    if error:
+        swap_marks.check_volume(old_id)
+    return function(api, context, old_id, new_id, error)
+
+
 def wrap_cinder_calls() -> None:
+    cinder.API.migrate_volume_completion = report_completion
     wrap_method("attachment_complete", retry_call)
     wrap_method("attachment_delete", retry_call)
     wrap_method("migrate_volume_completion", complete_migration)

@@ -13,16 +13,19 @@ from pathlib import Path
 from typing import Any
 
 from lxml import etree
-from nova.compute.task_states import SHELVING_OFFLOADING
-from nova.exception import InstanceFaultRollback, InstanceNotFound, InvalidBDM
+from nova.compute.task_states import SHELVING, SHELVING_OFFLOADING
+from nova.exception import (
+    InstanceFaultRollback, InstanceNotFound, MigrationPreCheckError, VolumeRebaseFailed,
+)
 from nova.utils import spawn_n
-from nova.virt.driver import block_device_info_get_mapping
 from nova.virt.libvirt import config, driver
 from nova.virt.libvirt.volume import volume
 from oslo_concurrency import processutils
 from oslo_log import log
+from oslo_utils import units
 
-from fencevol_openstack import VOLUME_TYPE, swap_completion
+from fencevol_openstack import VOLUME_TYPE, swap_completion, swap_marks
+from fencevol_openstack.disk_copy import DiskCopy
 from fencevol_openstack.domain_attachments import SOCKET_PATH, DomainAttachments
 
 LOG = log.getLogger(__name__)
@@ -54,13 +57,6 @@ def format_disk(disk: Any, format_dom: Any = config.LibvirtConfigGuestDisk.forma
     # The guest pauses during a restart of the host process, until resume-guests resumes it.
     element.find("driver").attrib.update({"error_policy": "stop", "rerror_policy": "stop"})
     return element
-
-
-class UnrecordedSwap(InvalidBDM):  # type: ignore[misc]
-    msg_fmt = (
-        "Device %(device)s has been swapped to disk %(name)s, but Nova has recorded another "
-        "volume, so this action would revert its data. See 'Outages' in fencevol's OpenStack guide"
-    )
 
 
 class VolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
@@ -101,55 +97,68 @@ class FencevolDriver(driver.LibvirtDriver):  # type: ignore[misc]
                 spawn_n(attachments.release_disks)
 
     def _get_volume_config(self, instance: Any, connection_info: Any, disk_info: Any) -> Any:
+        swap_marks.check_connection_info(connection_info)
         disk = super()._get_volume_config(instance, connection_info, disk_info)
         if is_fencevol_volume(connection_info):
             data = connection_info["data"]
             disk.source_name = f"/{data.get('hot_plug_token', instance.name)}/{data['name']}"
         return disk
 
-    def _check_recorded_volumes(self, instance: Any, block_device_info: Any) -> None:
-        """Refuses to revert a disk if nova-compute has crashed between a pivot and its record."""
-        try:
-            guest = self._host.get_guest(instance)
-        except InstanceNotFound:
-            return
-        recorded_names = {
-            mapping["mount_device"].rpartition("/")[2]: info["data"].get("name")
-            for mapping in block_device_info_get_mapping(block_device_info)
-            if (info := mapping["connection_info"])
-        }
-        for disk in guest.get_all_disks():
-            if disk.source_protocol == "nbd" and disk.target_dev in recorded_names:
-                name = disk.source_name.split("/", 2)[-1]
-                if name not in recorded_names.values():
-                    raise UnrecordedSwap(device=disk.target_dev, name=name)
+    # No XML is built from a marked volume. The following actions are refused even earlier, because
+    # they stop the guest, start an existing definition, or replace the connection information.
 
-    def destroy(
-        self, context: Any, instance: Any, network_info: Any, block_device_info: Any = None,
-        *arguments: Any, **options: Any,
-    ) -> None:
-        if instance.task_state == SHELVING_OFFLOADING:
-            self._check_recorded_volumes(instance, block_device_info)
-        super().destroy(context, instance, network_info, block_device_info, *arguments, **options)
+    def destroy(self, context: Any, instance: Any, *arguments: Any, **options: Any) -> None:
+        if instance.task_state in (SHELVING, SHELVING_OFFLOADING):
+            swap_marks.check_instance(instance.uuid)
+        super().destroy(context, instance, *arguments, **options)
 
     def migrate_disk_and_power_off(
-        self, context: Any, instance: Any, dest: str, flavor: Any, network_info: Any,
-        block_device_info: Any = None, *arguments: Any, **options: Any,
+        self, context: Any, instance: Any, *arguments: Any, **options: Any
     ) -> Any:
         try:
-            self._check_recorded_volumes(instance, block_device_info)
-        except UnrecordedSwap as error:
+            swap_marks.check_instance(instance.uuid)
+        except swap_marks.UnrecordedSwap as error:
             raise InstanceFaultRollback(error) from error
-        return super().migrate_disk_and_power_off(
-            context, instance, dest, flavor, network_info, block_device_info, *arguments, **options
-        )
+        return super().migrate_disk_and_power_off(context, instance, *arguments, **options)
 
-    def _hard_reboot(
-        self, context: Any, instance: Any, network_info: Any, block_device_info: Any = None,
-        accel_info: Any = None,
+    def check_can_live_migrate_source(
+        self, context: Any, instance: Any, *arguments: Any, **options: Any
+    ) -> Any:
+        try:
+            swap_marks.check_instance(instance.uuid)
+        except swap_marks.UnrecordedSwap as error:
+            raise MigrationPreCheckError(reason=str(error)) from error
+        return super().check_can_live_migrate_source(context, instance, *arguments, **options)
+
+    def _soft_reboot(self, instance: Any) -> Any:
+        swap_marks.check_instance(instance.uuid)
+        return super()._soft_reboot(instance)
+
+    def _hard_reboot(self, context: Any, instance: Any, *arguments: Any, **options: Any) -> None:
+        swap_marks.check_instance(instance.uuid)
+        super()._hard_reboot(context, instance, *arguments, **options)
+
+    def rescue(self, context: Any, instance: Any, *arguments: Any, **options: Any) -> None:
+        swap_marks.check_instance(instance.uuid)
+        super().rescue(context, instance, *arguments, **options)
+
+    def rebuild(self, context: Any, instance: Any, *arguments: Any, **options: Any) -> None:
+        """Nova calls this first, also for an evacuation, and then uses its own implementation."""
+        swap_marks.check_instance(instance.uuid)
+        super().rebuild(context, instance, *arguments, **options)
+
+    def detach_volume(
+        self, context: Any, connection_info: Any, instance: Any, *arguments: Any, **options: Any
     ) -> None:
-        self._check_recorded_volumes(instance, block_device_info)
-        super()._hard_reboot(context, instance, network_info, block_device_info, accel_info)
+        if not instance.locked:  # `nova-manage volume_attachment refresh` locks and detaches.
+            swap_marks.check_connection_info(connection_info)
+        super().detach_volume(context, connection_info, instance, *arguments, **options)
+
+    def _clean_shutdown(self, *arguments: Any, **options: Any) -> Any:
+        """An interrupted swap leaves the domain transient, so it vanishes at its shutdown."""
+        with contextlib.suppress(InstanceNotFound):
+            return super()._clean_shutdown(*arguments, **options)
+        return True
 
     def _get_existing_domain_xml(self, instance: Any, *arguments: Any, **options: Any) -> str:
         xml = super()._get_existing_domain_xml(instance, *arguments, **options)
@@ -169,26 +178,37 @@ class FencevolDriver(driver.LibvirtDriver):  # type: ignore[misc]
         instance: Any,
         *arguments: Any,
     ) -> None:
+        swap_marks.check_connection_info(old_connection_info)
         with self._prepare_hot_plug(new_connection_info, instance) as plugged_info:
             super().swap_volume(context, old_connection_info, plugged_info, instance, *arguments)
         if is_fencevol_volume(old_connection_info) or is_fencevol_volume(new_connection_info):
             swap_completion.PIVOTED_CONTEXTS.add(context)
 
-    def _swap_volume(self, guest: Any, disk_dev: str, *arguments: Any) -> None:
-        """After a failure Nova keeps the old volume, so nothing may fail after the pivot."""
-
-        def get_export_name() -> str | None:
-            disk = guest.get_disk(disk_dev)
-            return str(disk.source_name) if disk.source_protocol == "nbd" else None
-
-        old_name = get_export_name()
+    def _swap_volume(
+        self, guest: Any, disk_dev: str, conf: Any, resize_to: int, hw_firmware_type: str | None
+    ) -> None:
+        """Nova's method would fail, and restore the old definition, also after the pivot."""
+        if "nbd" not in (conf.source_protocol, guest.get_disk(disk_dev).source_protocol):
+            super()._swap_volume(guest, disk_dev, conf, resize_to, hw_firmware_type)
+            return
+        copy = DiskCopy(self._host, guest, disk_dev)
+        old_xml = guest.get_xml_desc(dump_inactive=True, dump_sensitive=True)
+        copy.cancel_job()  # An earlier swap may have left one.
         try:
-            super()._swap_volume(guest, disk_dev, *arguments)
+            if guest.has_persistent_configuration():  # libvirt copies only in a transient domain.
+                guest.delete_configuration(self._check_uefi_support(hw_firmware_type))
+            copy.copy_and_pivot(conf)
+        except Exception as error:
+            if not copy.may_have_pivoted:
+                copy.cancel_job()
+                self._host.write_instance_config(old_xml)
+            raise VolumeRebaseFailed(reason=str(error)) from error
+        try:
+            if resize_to:
+                copy.guest.get_block_device(disk_dev).resize(resize_to * units.Gi)
         except Exception:
-            if get_export_name() == old_name:
-                raise
-            LOG.exception("Disk %s of %s has pivoted despite this error", disk_dev, guest.name)
-            self._update_definition(guest, is_from_live_xml=True)
+            LOG.exception("Disk %s of %s has pivoted, but has not grown", disk_dev, guest.name)
+        self._update_definition(copy.guest, is_from_live_xml=True)
 
     @contextlib.contextmanager
     def _prepare_hot_plug(self, connection_info: Any, instance: Any) -> Iterator[Any]:
