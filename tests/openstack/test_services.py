@@ -363,6 +363,10 @@ def repair_swap(cloud, server, volume_id, keeps_old_volume):
     cloud.run_volume_action(volume_id, "os-migrate_volume_completion", **options)
     cloud.call_nova("POST", f"{server.path}/action", **{"os-resetState": {"state": "active"}})
     server.run_action("os-stop", "SHUTOFF")
+    if not keeps_old_volume:
+        path = f"attachments?volume_id={volume_id}"
+        for attachment in cloud.call_cinder("GET", path)["attachments"]:
+            cloud.call_cinder("DELETE", f"attachments/{attachment['id']}")
     connector_path = Path("/tmp/connector.json")
     connector_path.write_text(json.dumps({"host": server.get_node_name()}))
     arguments = [server.path.partition("/")[2], volume_id, connector_path]
