@@ -4,6 +4,6 @@
 - **Symptom.** A copy of a domain kept the original's export name, and started after the host's upgrade. The original had saved `ab`, the disk then had `xbc`, and the original wrote on.
   With a host that already had the new release, the start was refused.
 - **Cause.** Release 0.3.0 records no VM in the token file, and an idle QEMU does not reconnect. The new host therefore admits the first VM that connects. By the code, a tool such as `qemu-io` is admitted after any restart.
-- **Not fixed.** No attempt was made. The new host has nothing that identifies the original, and a refusal of both would fail every VM at the upgrade. The hook could refuse an export whose alias is
-  another running domain's, which covers only starts by libvirt.
-- **Test.** `test_idle_vm_keeps_its_attachment_after_the_upgrade_of_its_host` is an expected failure.
+- **Fixed for starts by libvirt.** The hook refuses an export whose alias is another running domain's.
+- **Open** for hot-plugs, and without libvirt. The new host has nothing that identifies the original, and a refusal of both would fail every VM at the upgrade.
+- **Tests.** `test_copy_of_a_running_domain_cannot_use_its_alias`. `test_idle_vm_keeps_its_attachment_after_the_upgrade_of_its_host` is an expected failure.

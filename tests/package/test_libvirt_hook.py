@@ -194,6 +194,19 @@ def test_second_start_is_refused_before_qemu_runs(cluster, daemons, domain):
     start_domain(second, domain)
 
 
+def test_copy_of_a_running_domain_cannot_use_its_alias(cluster, daemons, domain):
+    """K1590."""
+    create_boot_disk(cluster)
+    first = daemons[0]
+    start_domain(first, domain)
+    domain.find("name").text = "copy"
+    for element in domain.findall("uuid"):
+        domain.remove(element)
+    error = first.run_failing_virsh("create", write_domain(first, domain))
+    assert f"names the running domain {NAME}" in error
+    wait_for_writes(first)
+
+
 def test_aborted_migration_leaves_the_source_running(cluster, daemons, domain):
     create_boot_disk(cluster)
     first, second = daemons
