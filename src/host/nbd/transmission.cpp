@@ -257,6 +257,11 @@ bool Transmission::start_request(ByteView& input) {
     return false;
   }
   const auto header = load_structure<RequestHeader>(input);
+  // N3: the close timeout would drop the replies of deferred queries. No input follows a DISC, so
+  // its wait blocks no sender.
+  if (header.command == command_disconnect && has_unfinished_query()) {
+    return block_input();
+  }
   const TimePoint start_time = recorder_.get_time();
   if (!try_schedule_request(header.command, start_time)) {
     return block_input();

@@ -364,6 +364,24 @@ TEST_F(LimitsTest, CloseTimeoutExcludesTheWaitForTheCluster) {
   EXPECT_EQ(client.receive_reply(cookie).data.size(), 4 * mebibyte);
 }
 
+// K1600, N3.
+TEST_F(LimitsTest, DisconnectDoesNotStartTheCloseTimeoutOfDeferredReads) {
+  for (const bool is_structured : {true, false}) {
+    TestClient& client = open_client("disk", is_structured);
+    client.get_stream().pause_input();
+    std::vector<uint64_t> cookies(16);
+    std::ranges::generate(cookies, [&] { return client.send_read(0, 2 * mebibyte); });
+    client.send_request({.command = command_disconnect});
+    simulator.run_for(2 * limits.close_timeout);
+    ASSERT_EQ(get_server().get_connection_count(), 1);
+    client.get_stream().resume_input();
+    for (const uint64_t cookie : cookies) {
+      EXPECT_EQ(client.receive_reply(cookie).data.size(), 2 * mebibyte);
+    }
+    wait_for_connection_count(0);
+  }
+}
+
 TEST_F(LimitsTest, StalledClientsDoNotBlockAShutdown) {
   TestClient& reader = open_client();
   reader.get_stream().pause_input();
