@@ -502,6 +502,13 @@ Task<Status> AttachmentService::attach_disks(ClientToken token, AttachRequest re
     tokens_.at(token).disk_pairs[route.key.disk_name] = route.pair->get_index();
     tokens_.at(token).remove_disk_marks(route.key.disk_name);  // Release 0.3.0 leaves them.
   }
+  // After a crash, a listed disk without a record would be stale, so the registries come first.
+  std::set<PairIndex> saved_pairs;
+  for (const AttachmentRoute& route : routes) {
+    if (saved_pairs.insert(route.pair->get_index()).second) {
+      route.pair->get_registry().save_file();
+    }
+  }
   unconfirmed_tokens_.erase(token);
   save_tokens();
   co_return {};

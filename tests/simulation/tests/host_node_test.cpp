@@ -223,6 +223,33 @@ TEST_F(HostNodeTest, OnlyAConnectedAttachmentProlongsAStalledStop) {
   EXPECT_FALSE(host.node->has_unsuspended_client());
 }
 
+// K1602, A18.
+TEST_F(HostNodeTest, AttachmentResumesAfterACrashAtTheSaveOfItsToken) {
+  ASSERT_TRUE(simulator.run_task(
+      send_request(CreateDisksRequest{{"vm"}, mebibyte, DiskPolicy::single_writer})));
+  const NodeConfig& config = cluster.get_config().hosts[0];
+  SimulatedProcess& process = host.machine.start_process("vm");
+  auto& client = process.create_object<NbdClient>(process.get_main_loop(), [] {});
+  client.send_attachment_request(config.nbd_socket,
+                                 encode(AttachmentRequest{AttachRequest{{"vm"}}}), [](auto) {});
+  ASSERT_TRUE(simulator.run_until([&] {
+    const auto snapshot = nbd::read_token_file(process, config.runtime_directory + "/tokens");
+    return snapshot && !snapshot->tokens.empty();
+  }));
+  host.process->kill_process();
+  cluster.start_node(host);
+  simulator.run_for(30s);
+  const NbdReply reply =
+      simulator.run_task(run_in_client_process(cluster, process, client, [&](auto& nbd, auto done) {
+        nbd.close_socket();
+        nbd.send_attachment_request(
+            config.nbd_socket, encode(AttachmentRequest{ListTokensRequest{}}), std::move(done));
+      }));
+  const AttachmentStatus status =
+      decode<AttachmentReply>(reply.data).value().value().at(0).attachments.at(0);
+  EXPECT_EQ(status.state, AttachmentState::owner) << status.stale_reason;
+}
+
 // K1320. The parameter is true for a record of release 0.3.0, which has kept the other disk in use.
 class StaleRecordTest : public HostNodeTest, public testing::WithParamInterface<bool> {};
 
