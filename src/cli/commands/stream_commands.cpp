@@ -217,8 +217,8 @@ class StreamImport : public DiskTransfer {
       co_return co_await run_command(TransferZero{zeros.offset, zeros.length});
     }
     const uint64_t extent = zeros.offset / extent_size;
-    if ((pending_zeros_[extent] |= BlockMask::make_covering(offset, zeros.length)) ==
-        BlockMask::make_full()) {
+    pending_zeros_[extent] |= BlockMask::make_covering(offset, zeros.length);
+    if (pending_zeros_[extent] == BlockMask::make_full()) {
       co_return co_await zero_pending_blocks(extent);
     }
     if (pending_zeros_.size() > max_pending_extent_count) {
