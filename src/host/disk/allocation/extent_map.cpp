@@ -105,7 +105,7 @@ Task<Result<PinnedExtent>> ExtentMap::pin_mapped_extent(DiskWriteState& disk, ui
   for (bool is_retry = false;; is_retry = true) {
     Result<PinnedExtent> extent = PinnedExtent{};
     if (pin) {
-      extent = make_pinned_extent(std::move(pin), disk_extent);
+      extent = make_pinned_extent(std::exchange(pin, {}), disk_extent);
     } else {
       extent = co_await pin_extent(disk.disk_id, disk_extent, cancellation);
     }
