@@ -79,7 +79,10 @@ Model-labelled verdicts on the changes since a249dce5, by a model that wrote non
 | K1010's VM reconnected only after the first move | **Lost the original case,** which is back as a parameter |
 | K971's test has 5 rounds instead of 100 | As strict: both cases deadlock on release 0.3.0, and they now compare the data |
 | The random operator excuses the layer limit | **Loosened for the open K1270,** which has an expected failure. It needs a deferred merge during that command, but of any disk or pair |
-| `ReadingASnapshotGetsNoHostFenced` and two others isolate their host instead of crashing it | **A changed expectation,** which is K1233's recorded cost: a crashed host is now awaited at once. `InspectedHost` asserts both rules, and the other assertions are the same |
+| `ReadingASnapshotGetsNoHostFenced` and two others isolated their host instead of crashing it | **Was looser.** 29194cd1 has restored them, with the behavior that they assert. K1233's test then got a `stall_timeout` of 5 s; the bound itself is in `InspectedHost` |
+| The expected failures of K1004 to K1006, K1008 and K1371 | As strict. The freed blocks are counted in `SpaceReturn`, and K1006's one move must be refused with its size. K1371's excuse is gone from the checkers |
+| `AClonesTemplateOutlivesItsNames` expects 3 blocks, and the repair tests degrade their pair | Justified by K1005: the template is now merged, unless the merge is deferred. The content is compared as before |
+| `test_crash_of_nova_after_the_pivot_reverts_nothing` | Stricter: it verifies five refusals by their message, instead of two by their status. Only read |
 | K973, K985 and K1233 allow 50 s or 2,000 passes instead of 5 to 6 s | As strict for their subject, since the old waits had no end under the new settings. They assert no short time, and make one attempt instead of ten |
 | Hot blocks have a probability of 0.05, and exited openers 0.3 | Stricter than the default runs, which had neither. No option gives hot blocks their former 0.3 |
 | K947 and K949 expect a refusal instead of a resumption | Justified: the refusal is the fix, and both tests then complete the handover or the move |
