@@ -600,7 +600,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1590](K1590-upgrade-leaves-no-vm-record.md): After the upgrade from 0.3.0, a second VM takes an idle VM's attachment (open)
 - [K1591](K1591-late-release-detaches-the-next-domain.md): The late release of a failed start detached the next domain of that name
 - [K1580](K1580-cinder-deletes-the-destination-of-a-running-swap.md): Cinder could delete the destination of a running swap
-- [K1592](K1592-rotated-log-yields-an-earlier-reason.md): A rotated domain log yields the reason of an earlier run (open)
+- [K1592](K1592-rotated-log-yields-an-earlier-reason.md): A rotated domain log yields the reason of an earlier run
 - [K1600](K1600-disconnect-cut-off-deferred-reads.md): `DISC` cut off the reads that it had passed
 - [K1601](K1601-close-is-found-before-its-disconnect.md): A close is found before its `DISC`, and a shared attachment becomes stale (open)
 - [K1602](K1602-token-was-saved-before-its-record.md): A crash directly after an attach made the attachment stale
