@@ -95,3 +95,4 @@ Model-labelled verdicts on the changes since a249dce5, by a model that wrote non
 
 Four new tests could fail on a starved machine, by reading, and were corrected. A `detach` with a timeout of 300 ms is repeated until it has begun. `upgrade finalize` has no timeout of 1 s.
 K982's test has its long timeouts again, and K1240's waits for its event.
+The new expected failure of K1601 is a race of up to 5,000 attempts. In 12 runs it needed at most 54.

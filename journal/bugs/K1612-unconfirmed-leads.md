@@ -1,6 +1,6 @@
 # K1612: Leads of the testers that nobody has confirmed (open)
 
-Model testers reported these from a machine that lost 35 to 60% of its processor time. None has a script or a test.
+Model testers reported these. The runs were on a machine that lost 35 to 60% of its processor time. None has a script or a test.
 
 | Lead | Evidence |
 |---|---|
@@ -14,3 +14,5 @@ Model testers reported these from a machine that lost 35 to 60% of its processor
 | Old drives of the monitors and an old forced store might verify a stopped host by an outdated fence record | Only read |
 | A target of release 0.3.0 probably reports no scheduling delay, so its equally starved peer could be excluded | Only read |
 | `accept_monitor_addresses` accepts the addresses of a file that was never validated | Only read |
+| A destination on release 0.3.0 admits a second successor of a shared disk, which the source's `detach --migrated` could then reach | Only read |
+| A second host process with the same name and another runtime directory outdates the running host's registry version | Only read |
