@@ -11,6 +11,8 @@ That check also missed a rebuild, a rescue, an evacuation (K1182), and the shelv
 volume, and Cinder gets no report of a failure for it. After an error, the driver waits for libvirt and for the end of the job.
 
 **Tests.** The three `test_*_during_the_pivot*` of `tests/openstack/test_services.py` kill libvirtd, nova-compute and QEMU. The last two also run the guide's repair.
+All three failed with the old driver; the second already at its stop, which Nova fails for a transient domain, and which the driver now accepts.
+The guide's former repair had never been run, and failed: `nova-manage` refuses a volume with Cinder's leftover attachments. The guide now deletes them.
 
 `test_crash_of_nova_after_the_pivot_reverts_nothing` had a race: it shelved while Nova still rolled the refused resize back, which resets the task state a
 second time. It now waits for the end of each action, and requires the refusal's message for each.
