@@ -14,3 +14,18 @@ Each bug's file has the cost of its own fix. This is their sum for the main job:
 Five of the six runs had over 0.3 cores of steal time, and the p99 mostly follows it, so the latencies show neither a cost nor its absence. The processor times are equal
 within 3% if the first run, which had a backlog of unknown cause, is left out. A second commit for each saved write would have shown there. The job uses attachments, so it
 does not pay for the write-through of plain names. Nothing was timed on a drive.
+
+## The fixes of hangs, budgets and starvation
+
+Commit 5fccb99a has the host's scheduler, the memory charges and the cancellable waits, but not the later fixes of space, trims and resyncs. It ran alternately with the release:
+`bench/run-fleet DIR --no-read-back --warmup 15 --rate 150000 --duration 20`, in memory.
+
+| | 0.3.0 | 5fccb99a |
+|---|---|---|
+| Saved write, p50 in ms | 7,617, 0.91, 1.01 | 0.93, 1.08, 0.91 |
+| Saved write, p99 in ms | 35,165, 3.57, 6.68 | 4.16, 6.19, 5.70 |
+| Hosts, us for each operation | 47.4, 55.4, 56.3 | 56.2, 57.0, 56.2 |
+| Targets, the same | 38.1, 52.7, 52.2 | 52.5, 52.0, 52.2 |
+| Steal, cores | 8.3, 1.2, 1.7 | 0.5, 2.7, 1.2 |
+
+Without the first run, which had a backlog, the processor times are equal within 3%. Every run had too much steal for its p99 to show a cost or its absence.

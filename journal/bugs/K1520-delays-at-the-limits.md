@@ -7,5 +7,6 @@
   - `OpenDiskTable::list_own_layers` visits all open disks at each close of a layered disk, and each commit of the registry writes all its records. Both are linear for each step.
   - Each attach command continues its 1,000 disks as their replies arrive, outside the scheduler.
   - Inferred, not measured: the kernel completes 20 ready sockets for each turn of a host, in their order of arrival, so a target's reply queues behind thousands of clients.
-- **Not measured after the fix.** Seven of the 14 floods on 8,160 connections, which did not fit into the benchmark's time on that machine.
+- **On a quiet machine,** in one run of 5fccb99a, all 14 floods on 40 connections delayed the neighbor by at most 44 ms. On 8,160, reads of 32 layers delayed it by 690 ms, and reads of clones by 303 ms, with up to 295 MiB.
+  A client of the third flood then exited before its report, for an unknown reason, while the host still served. So the other floods and the commands did not run there.
 - **Test.** None but the benchmark, because it takes thousands of connections or disks.

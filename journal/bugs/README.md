@@ -604,3 +604,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1600](K1600-disconnect-cut-off-deferred-reads.md): `DISC` cut off the reads that it had passed
 - [K1601](K1601-close-is-found-before-its-disconnect.md): A close is found before its `DISC`, and a shared attachment becomes stale (open)
 - [K1602](K1602-token-was-saved-before-its-record.md): A crash directly after an attach made the attachment stale
+- [K1620](K1620-template-deletion-fences-a-paused-host.md): The deletion of a template fences the paused host of its last clone (open)
+- [K1560](K1560-limits-of-the-space-rules.md): Two limits of the rules for space (open)
