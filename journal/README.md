@@ -81,7 +81,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [single-writer](single-writer.md): The single-writer policy, and takeovers after outdated reads
 - [second-starts](second-starts.md): Single-writer by default, and telling a second start from a migration
 - [ownership](ownership.md): No guess grants a disk: plain migrations, flash devices, and the reason of a detach
-- [relayed-qemu](relayed-qemu.md): Recognizing a QEMU behind an unknown proxy
+- [relayed-qemu](relayed-qemu.md): Recognizing a QEMU behind an unknown proxy (removed)
 - [plain-export-names](plain-export-names.md): Refusals in place of guesses, the wait for a connected writer, and lock tokens
 - [lock-protection](lock-protection.md): Which writes a lock's release waits for, and what a lost lock refuses
 - [token-resumption](token-resumption.md): Why a token resumes all of its disks or none

@@ -86,7 +86,7 @@ Model-labelled verdicts on the changes since a249dce5, by a model that wrote non
 | K973, K985 and K1233 allow 50 s or 2,000 passes instead of 5 to 6 s | As strict for their subject, since the old waits had no end under the new settings. They assert no short time, and make one attempt instead of ten |
 | Hot blocks have a probability of 0.05, and exited openers 0.3 | Stricter than the default runs, which had neither. No option gives hot blocks their former 0.3 |
 | K947 and K949 expect a refusal instead of a resumption | Justified: the refusal is the fix, and both tests then complete the handover or the move |
-| K1120's two tests use libnbd, and K1451's a shared disk | Justified: the former cases are fixed, and have their own tests |
+| K1451's expected failure uses a shared disk | Justified: the former case is fixed, and has its own test |
 | The export list must fail after a `target_timeout` of 3 s | Stricter, because it compares the error. The former 60 s hid the outage |
 | Two tests block the input by 512 reads; the migrations have 12 sources | As strict. One read no longer blocks it, and a source has one successor. The assertions are the same |
 | `PendingSnapshotOfACrashedHostDoesNotPreventAMove` accepts a published snapshot | Right, but a seed that publishes it does not test the fix |

@@ -7,8 +7,8 @@
 - **Narrower rules,** compared by reasoning. Refusing only processes with the stale one's parent and program also refuses each client that its supervisor restarts, and misses a proxy on another host.
   Refusing unknown programs only on a disk that has had a displaced writer makes every failover of such a program need an operator. A proxy has a second socket or pipe, but so do most programs,
   and the unprivileged host cannot read another user's descriptors. Comparing the first write with the old client's last one misses a client that was idle.
-- **Fix, for QEMU.** The host [recognizes its requests](../relayed-qemu.md) behind any proxy, and refuses its writes through a plain name from the start.
-- **Tests.** `test_qemu_behind_an_unknown_proxy_writes_only_with_a_token`, `test_unknown_program_that_reuses_a_cookie_counts_as_a_proxy`, and for libnbd an expected failure in `tests/known_bugs/test_unrecognized_clients.py`.
+- **Built and removed:** [recognizing QEMU by its requests](../relayed-qemu.md).
+- **Test.** An expected failure in `tests/known_bugs/test_unrecognized_clients.py`.
 
 ## The two histories that remain
 

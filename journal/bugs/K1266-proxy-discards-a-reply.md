@@ -5,10 +5,10 @@
 - **Cause.** The host took a reply that its peer had read as delivered.
 - **Fix, for known proxies.** A clean stop makes the attachment stale if such a proxy's open connection has written a shared disk. Block servers end the NBD connection themselves, and still resume.
 - **Cost.** Such a client must be restarted with its host. Readers and single-writer disks are unaffected.
-- **Fix, for QEMU behind any proxy.** The same holds once the host has [recognized its requests](../relayed-qemu.md) (`test_qemu_behind_an_unknown_proxy_resumes_unless_it_has_written`).
-- **Open, for other clients behind unknown proxies.** In one history a direct program has its reply, and writes the same bytes again after the restart. In the other a proxy has lost the reply, and its client repeats the write.
+- **Built and removed:** [recognizing QEMU by its requests](../relayed-qemu.md).
+- **Open, for unknown proxies.** In one history a direct program has its reply, and writes the same bytes again after the restart. In the other a proxy has lost the reply, and its client repeats the write.
   The requests and the peer's name are the same. Refusing both is possible, but ends the clean restart for every libnbd program that writes a shared disk, which the manual of release 0.3.0 promises.
-  libnbd reports the broken connection, so the repeat of such a program is a second write that it has chosen. A silent repeat needs the kernel's client, or a retry layer such as that of nbdkit, behind the unknown proxy.
+  libnbd reports the broken connection, so the repeat of such a program is a second write that it has chosen. A silent repeat needs QEMU, the kernel's client, or a retry layer such as that of nbdkit, behind the unknown proxy.
 - **Tests.** `test_writer_behind_a_paused_socat_does_not_resume`, and an expected failure in `tests/known_bugs/test_unrecognized_clients.py`.
 
 | Other rule | Why not |

@@ -4,7 +4,6 @@ import contextlib
 import os
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import time
@@ -15,14 +14,10 @@ import pytest
 
 from attachments import attach_export, get_token, hand_over_export, remove_crash_log
 from clients import (
-    COMMAND_WRITE, REQUEST_MAGIC, QemuClient, RawClient, assert_refused_after_reconnect,
-    connect_handle, open_disk, run_qemu_io,
+    QemuClient, assert_refused_after_reconnect, connect_handle, run_qemu_io
 )
 from harness import Node, run_command, wait_until
 from test_second_starts import INCOMING, Vm
-
-OPTION_STRUCTURED_REPLY = 8
-OPTION_SET_META_CONTEXT = 10
 
 
 @contextlib.contextmanager
@@ -116,44 +111,12 @@ def test_client_behind_an_unknown_forking_proxy_loses_no_write(unstarted_cluster
     cluster.start_cluster(settings=["host.dirty_timeout=1h"])
     host, disk = cluster.hosts[0], cluster.create_disk()
     run_qemu_io(host, disk, "write -P 1 0 8k")
-    with start_forking_proxy(cluster, host) as proxy:
-        handle = connect_handle(proxy, disk)
-        handle.pwrite(b"\2" * 4096, 0)
-        handle.zero(4096, 4096)
+    with start_forking_proxy(cluster, host) as proxy, QemuClient(proxy, disk, 100) as client:
+        assert client.run_request("write -P 2 0 4k") and client.run_request("write -z 4k 4k")
         host.kill_process()
         host.start_process()
-        with open_disk(proxy, disk) as new_handle:
-            new_handle.pwrite(b"\3" * 4096, 1 << 20, nbd.CMD_FLAG_FUA)
+        assert client.run_request("write -f -P 3 1M 4k")
     run_qemu_io(cluster.hosts[1], disk, "read -P 2 0 4k", "read -P 0 4k 4k")
-
-
-def test_qemu_behind_an_unknown_proxy_writes_only_with_a_token(cluster):
-    """K1120."""
-    host, disk = cluster.hosts[0], cluster.create_disk()
-    with start_forking_proxy(cluster, host) as proxy:
-        with QemuClient(proxy, disk, 0) as client:
-            assert client.run_request("read -P 0 0 4k")
-            for request in ("write 0 4k", "write -z 0 4k", "discard 0 1M"):
-                assert not client.run_request(request)
-        host.wait_for_log("a QEMU behind a proxy")
-        run_qemu_io(proxy, attach_export(host, disk), "read -P 0 0 4k", "write 0 4k")
-
-
-@pytest.mark.parametrize("second_cookie", [1, 2])
-def test_unknown_program_that_reuses_a_cookie_counts_as_a_proxy(cluster, second_cookie):
-    """K1120: QEMU reuses its cookies since release 8.1, and libnbd does not."""
-    host, disk = cluster.hosts[0], cluster.create_disk()
-    with start_forking_proxy(cluster, host) as proxy, RawClient(proxy) as client:
-        client.run_option(OPTION_STRUCTURED_REPLY, b"")
-        texts = [disk, nbd.CONTEXT_BASE_ALLOCATION]
-        name, query = (struct.pack(">I", len(text)) + text.encode() for text in texts)
-        client.run_option(OPTION_SET_META_CONTEXT, name + struct.pack(">I", 1) + query)
-        client.open_export(disk)
-        for cookie, data in [(1, b"\1"), (second_cookie, b"\2")]:
-            header = struct.pack(">IHHQQI", REQUEST_MAGIC, 0, COMMAND_WRITE, cookie, 0, 1)
-            client.socket.sendall(header + data)
-            assert client.socket.recv(4096)
-    run_qemu_io(host, disk, f"read -P {second_cookie} 0 1")
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

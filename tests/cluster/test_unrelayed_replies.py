@@ -21,7 +21,7 @@ from clients import (
     run_qemu_io,
 )
 from harness import MIB, get_thread_states, wait_until
-from test_hidden_clients import start_forking_proxy, start_socat
+from test_hidden_clients import start_socat
 
 
 def find_socat_child(pid):
@@ -152,17 +152,3 @@ def test_only_writer_continues_after_its_proxy_was_killed(cluster):
         with hold_write_reply(cluster, client, successor_export) as request:
             assert not request.done()
         assert request.result()
-
-
-@pytest.mark.parametrize("request_kind", ["read", "write"])
-def test_qemu_behind_an_unknown_proxy_resumes_unless_it_has_written(cluster, request_kind):
-    """K1266: the proxy may have read the reply, and discarded it."""
-    host = cluster.hosts[0]
-    export = attach_export(host, cluster.create_disk(is_shared=True))
-    with start_forking_proxy(cluster, host) as proxy, QemuClient(proxy, export, 100) as client:
-        assert client.run_request(f"{request_kind} 0 4k")
-        host.restart_process()
-        if request_kind == "read":
-            assert client.run_request("write 0 4k")
-        else:
-            assert "in a proxy" in open_refused_export(host, export)

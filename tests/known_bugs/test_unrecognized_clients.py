@@ -1,11 +1,11 @@
-"""The host takes an unknown proxy for its client, unless that client is a QEMU."""
+"""The host takes an unknown proxy for its client."""
 
 import contextlib
 
 import nbd
 
 from attachments import attach_export
-from clients import connect_handle, open_disk, run_qemu_io
+from clients import QemuClient, connect_handle, open_disk, run_qemu_io
 from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
 from test_hidden_clients import start_forking_proxy
 
@@ -15,16 +15,12 @@ def test_displaced_client_of_an_unknown_proxy_does_not_write_again(unstarted_clu
     cluster = unstarted_cluster
     cluster.start_cluster()
     (host, other_host), disk = cluster.hosts, cluster.create_disk()
-    with start_forking_proxy(cluster, host) as proxy:
-        handle = connect_handle(proxy, disk)
-        handle.pwrite(b"\1" * BLOCK_SIZE, 0)
+    with start_forking_proxy(cluster, host) as proxy, QemuClient(proxy, disk, 10) as client:
+        assert client.run_request("write -P 1 0 4k")
         host.kill_process()
         run_qemu_io(other_host, disk, "write -P 2 0 4k")
         host.start_process()
-        with contextlib.suppress(nbd.Error), open_disk(proxy, disk) as new_handle:
-            new_handle.pwrite(b"\3" * BLOCK_SIZE, 0)
-    with open_disk(other_host, disk) as reader:
-        report_bug_if(reader.pread(1, 0) == b"\3", "it has replaced its successor's write")
+        report_bug_if(client.run_request("write -P 3 0 4k"), "it replaced its successor's write")
 
 
 @expect_bug("K1266")

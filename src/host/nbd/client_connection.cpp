@@ -314,8 +314,7 @@ bool ClientConnection::is_waiting_for_relay() const {
 // P6: a proxy can also lose a reply that it has read, and nothing shows that its client has one.
 bool ClientConnection::may_have_lost_relayed_reply() const {
   return transmission_ && transmission_->has_received_modification() &&
-         !transmission_->has_received_disconnect() &&
-         (transmission_->is_relaying_qemu() || is_known_proxy(session_->get_arguments()));
+         !transmission_->has_received_disconnect() && is_known_proxy(session_->get_arguments());
 }
 
 // Started requests may wait for the cluster without limit; only the waits for the client are timed.

@@ -533,10 +533,7 @@ void Handshake::enter_transmission(const std::string& export_name) {
       .has_application_commands = has_application_commands_,
       .is_read_only = (get_export_flags(disk) & export_flag_read_only) != 0,
       .is_write_through =
-          disk.is_write_through || needs_write_through(session_.get_arguments(), is_recognizable),
-      .is_unknown_program = !is_direct_client(session_.get_arguments()) &&
-                            !classify_client(session_.get_arguments()).is_intermediary,
-      .is_recognizable = is_recognizable};
+          disk.is_write_through || needs_write_through(session_.get_arguments(), is_recognizable)};
 }
 
 void Handshake::send_reply(uint32_t type, ByteView head, ByteView tail) {

@@ -14,8 +14,6 @@ struct NegotiatedFeatures {
   bool has_application_commands = false;
   bool is_read_only = false;
   bool is_write_through = false;  // Every modification is treated as if it had FUA.
-  bool is_unknown_program = false;
-  bool is_recognizable = true;  // As for needs_write_through().
 };
 
 Status validate_flags(const RequestHeader& header, uint16_t valid_flags);

@@ -289,9 +289,6 @@ bool Transmission::start_request(ByteView& input) {
   const bool is_modification = modifies_disk(header.command);
   const bool has_fua = features_.is_write_through || (header.flags & command_flag_fua) != 0;
   has_received_modification_ |= is_modification;
-  if (features_.is_unknown_program) {
-    detect_relayed_qemu(header.cookie);
-  }
   Status status = check_request(header, input_position);
   if (status && header.command == command_read && try_read_at_once(header)) {
     recorder_.record_request(RequestKind::read, header.length, start_time, false);
@@ -359,23 +356,7 @@ Status Transmission::check_request(const RequestHeader& header, uint64_t input_p
                                                  : std::move(status);
 }
 
-// QEMU always selects a meta context. Its cookie is derived from an address, or since release 8.1
-// is the index of a free request slot. libnbd counts its requests.
-void Transmission::detect_relayed_qemu(uint64_t cookie) {
-  is_relaying_qemu_ |=
-      !features_.contexts.empty() && (cookie > UINT32_MAX || cookie < min_unused_cookie_);
-  min_unused_cookie_ = cookie + 1;
-}
-
 Status Transmission::check_write_permission(uint64_t input_position) {
-  // P7: after a reconnect through another process of its proxy, it would look like a new client.
-  if (is_relaying_qemu_ && !features_.is_recognizable) {
-    increment_counter<"nbd.relayed_qemu_write_refused">();
-    return make_error(
-        ErrorCode::unauthenticated,
-        "a QEMU behind a proxy, or under an unknown name, cannot write through a "
-        "plain export name; run `fencevol attach DISK`, and use the export /TOKEN/DISK");
-  }
   if (features_.is_read_only) {
     return make_error(ErrorCode::unauthenticated, "the export is read-only");
   }

@@ -116,9 +116,6 @@ class Transmission {
   // Whether the peer has sent a modification to a shared disk, and has yet to read a reply. Any
   // peer may be a proxy, which discards its unread replies when a send to a closed socket fails.
   bool has_unrelayed_reply() const;
-  // Whether the peer is an unknown program that sends the requests of a QEMU, and so is a proxy of
-  // a client that reconnects and repeats requests by itself.
-  bool is_relaying_qemu() const { return is_relaying_qemu_; }
   bool has_received_modification() const { return has_received_modification_; }
   // Whether a modification was acknowledged after the start of the last successful flush.
   bool has_unflushed_modification() const { return flushed_count_ < acknowledged_count_; }
@@ -157,7 +154,6 @@ class Transmission {
   bool try_schedule_request(uint16_t command, TimePoint now);
   bool try_admit_request(const RequestHeader& header);
   Status check_request(const RequestHeader& header, uint64_t input_position);
-  void detect_relayed_qemu(uint64_t cookie);
   Status check_write_permission(uint64_t input_position);
   // These take a valid request, and return false if it needs operations.
   bool try_read_at_once(const RequestHeader& header);
@@ -231,8 +227,6 @@ class Transmission {
   bool is_output_stalled_ = false;   // Until it drains.
   uint64_t acknowledged_count_ = 0;  // Of the modifications that succeeded without a flush.
   uint64_t flushed_count_ = 0;       // Those of them that a flush has covered.
-  uint64_t min_unused_cookie_ = 0;   // Only for detect_relayed_qemu().
-  bool is_relaying_qemu_ = false;
   bool has_queued_modification_reply_ = false;
   bool has_received_modification_ = false;
   bool is_blocked_ = false;        // Until an operation finishes or the output drains.
