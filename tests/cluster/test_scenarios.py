@@ -67,7 +67,6 @@ def test_clients_of_an_interrupted_host_resume_or_restart(unstarted_cluster, fau
     [
         "host-dead,target-killed",
         "target-silent,host-dead-in-resync",
-        "target-slow",
         "target-unreadable",
         "rolling-restart,key-rotation",
         "monitors-added,spare",
@@ -77,6 +76,18 @@ def test_clients_of_an_interrupted_host_resume_or_restart(unstarted_cluster, fau
 def test_fault_table_reports_the_selected_faults(unstarted_cluster, fault_names):
     findings = run_fault_table(unstarted_cluster, fault_names)
     assert {name.partition(".")[0] for name in findings} == {"baseline", *fault_names.split(",")}
+
+
+@pytest.fixture
+def stores_in_memory(monkeypatch):
+    monkeypatch.setenv("FENCEVOL_TEST_DIRECTORY", "/dev/shm")
+
+
+def test_fault_table_reports_a_slow_target(stores_in_memory, unstarted_cluster):
+    """K1021: the exclusion needs a peer that is ten times faster, which a busy drive is not."""
+    assert unstarted_cluster.directory.is_relative_to("/dev/shm")
+    findings = run_fault_table(unstarted_cluster, "target-slow")
+    assert {name.partition(".")[0] for name in findings} == {"baseline", "target-slow"}
 
 
 def test_fleet_migrations_take_over_from_a_connected_source(cluster):
