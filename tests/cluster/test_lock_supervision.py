@@ -60,9 +60,8 @@ def kill_guard_and_supervisor(supervisor_pid):
 
 
 @contextmanager
-def stop_guard(supervisor_pid):
-    """The tracer delays the guard, as a busy machine would."""
-    pid = find_guard_pid(supervisor_pid)
+def stop_main_thread(pid):
+    """The tracer delays that thread, as a busy machine would."""
     assert LIBC.ptrace(PTRACE_SEIZE, pid, None, None) == 0
     try:
         assert LIBC.ptrace(PTRACE_INTERRUPT, pid, None, None) == 0
@@ -163,7 +162,7 @@ def test_try_lock_after_a_kill_waits_for_the_guard(shared_cluster, shared_disk, 
         ThreadPoolExecutor() as executor,
         subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder,
     ):
-        with stop_guard(int(holder.stdout.readline())):
+        with stop_main_thread(find_guard_pid(int(holder.stdout.readline()))):
             holder.kill()
             holder.wait()
             grant = executor.submit(run_command, *try_command, "--", "true")

@@ -12,6 +12,7 @@ import urllib.parse
 import pytest
 
 from harness import DEFAULT_TIMEOUT, FENCEVOL, MIB
+from test_lock_supervision import stop_main_thread
 from test_monitoring import fetch_metrics, get_metrics_url
 
 
@@ -48,6 +49,13 @@ def test_endless_request_is_disconnected(host, part_size, interval):
             connection.sendall(b"a" * part_size)
             time.sleep(interval)
     assert "fencevol_node_info" in fetch_metrics(host)
+
+
+def test_stuck_event_loop_gives_status_503(cluster):
+    host = cluster.hosts[0]
+    with stop_main_thread(host.get_pid()), connect_metrics_port(host) as connection:
+        connection.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
+        assert connection.makefile("rb").readline().startswith(b"HTTP/1.1 503")
 
 
 def test_stop_does_not_wait_for_a_blocked_log(cluster):

@@ -99,6 +99,12 @@ def test_command_reports_a_full_standard_output(shared_cluster):
     assert result.returncode == 1 and "cannot write the output" in result.stderr
 
 
+def test_exported_file_is_private(shared_cluster, tmp_path):
+    path = tmp_path / "image"
+    shared_cluster.run_cli("disk", "export", shared_cluster.create_disk(MIB), path)
+    assert path.stat().st_mode & 0o777 == 0o600
+
+
 def test_export_refuses_a_dangling_link(shared_cluster, disk, tmp_path):
     link = tmp_path / "link"
     link.symlink_to(tmp_path / "unmounted/copy")
