@@ -606,3 +606,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1602](K1602-token-was-saved-before-its-record.md): A crash directly after an attach made the attachment stale
 - [K1620](K1620-template-deletion-fences-a-paused-host.md): The deletion of a template fences the paused host of its last clone (open)
 - [K1560](K1560-limits-of-the-space-rules.md): Two limits of the rules for space (open)
+- [K1670](K1670-force-of-a-spare-that-opens-its-store.md): `force` did not know a spare that was opening its store

@@ -2,6 +2,7 @@
 
 #include "monitor/monitor_status.h"
 #include "monitor/policy/monitor_count_rules.h"
+#include "monitor/policy/move_proof.h"
 #include "monitor/policy/name_filter_rules.h"
 #include "monitor/policy/spare_rules.h"
 #include "monitor/policy/view_proof.h"
@@ -237,9 +238,33 @@ class RequestHandler {
         .map([] { return MonitorResponse{}; });
   }
 
+  // A spare that a lost view has assigned is no target of this view. It is heard in a target's
+  // place only after it has opened its store, so the command repeats its request until then.
+  Result<TargetId> find_unheard_target(const std::string& name, const Evidence& evidence) const {
+    const View& view = monitor_->get_view();
+    Result<TargetId> target = find_target(view, name);
+    if (target) {
+      return target;
+    }
+    const auto spare = std::ranges::find(evidence.unnamed_targets, name, &TargetHeartbeat::name);
+    if (spare != evidence.unnamed_targets.end()) {
+      return make_error(ErrorCode::outdated, "{} is not heard in place of {}; see its log", name,
+                        view.get_target((*spare)->target).name);
+    }
+    if (std::ranges::count(context_.cluster.spares, name, &NodeConfig::name) != 0) {
+      return make_error(ErrorCode::outdated, "{} sends no heartbeats", name);
+    }
+    return target;
+  }
+
   // I23: only an override readmits a replaced target. The monitors hear it while that is requested.
   Result<TargetId> find_forced_target(const std::string& name, const Evidence& evidence) {
     const View& view = monitor_->get_view();
+    if (std::ranges::any_of(evidence.unnamed_targets, [&](const TargetHeartbeat* spare) {
+          return spare->name == name && is_opening_assigned_store(view, *spare);
+        })) {
+      return make_error(ErrorCode::outdated, "{} has yet to open its store; see its log", name);
+    }
     for (uint32_t index = 0; index < view.targets.size(); ++index) {
       const TargetEntry& entry = view.targets[index];
       const TargetEvidence& target = evidence.targets[index];
@@ -261,7 +286,7 @@ class RequestHandler {
         return make_error(ErrorCode::outdated, "{} sends no heartbeats", name);
       }
     }
-    return find_target(view, name);
+    return find_unheard_target(name, evidence);
   }
 
   Response handle_request(ForcePrimaryRequest request) {
