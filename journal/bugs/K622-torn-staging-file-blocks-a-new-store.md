@@ -8,6 +8,6 @@ Found by a tester (a model), on the real programs.
 
 **Fix.** A target removes the file after it has formatted its store, which it does only while its peer serves every shard. A removal before the format would lose the file of a store whose format is then refused.
 
-**Not covered.** After a crash between the format and the removal, or an operator's `format`, a torn file must still be removed by the operator. `status` does not name the file; the log does.
+**Not covered.** After a crash between the format and the removal, or an operator's `format`, a torn file stays. That is [K660](K660-damaged-staging-file.md).
 
 **Test.** `test_torn_staging_file_does_not_block_the_resync_of_a_new_store` fails without the fix.

@@ -1,5 +1,9 @@
 """A target with an empty metadata shard cannot read its metadata.staged."""
 
+import time
+
+import pytest
+
 from harness import MIB, wait_until
 from store_files import (
     assert_written_disk_is_intact,
@@ -36,3 +40,28 @@ def test_failed_open_of_the_staging_file_is_repeated(unstarted_cluster):
     assert cluster.get_status()["health"] != "redundant"
     path.rmdir()
     assert_written_disk_is_intact(cluster, disk)
+
+
+@pytest.mark.parametrize("is_peer_late", [False, True])
+def test_damaged_staging_file_is_ignored_once_the_peer_serves(unstarted_cluster, is_peer_late):
+    """K660. Unlike a target's own format, the command leaves the file."""
+    cluster = unstarted_cluster
+    cluster.start_cluster()
+    disk, (peer, target) = create_written_disk(cluster), cluster.targets
+    stop_second_target(cluster)
+    cluster.stop_cluster()
+    get_store_path(target).unlink()
+    cluster.run_cli("format", target.name)
+    path = create_sparse_file(get_store_path(target).with_name("metadata.staged"), MIB)
+    for node in cluster.nodes:
+        if node.name != peer.name or not is_peer_late:
+            node.start_process()
+    wait_until(lambda: "wrong checksum" in target.read_log(), "the target has read the file")
+    message = "the metadata is copied from the peer"
+    if is_peer_late:
+        time.sleep(5)  # The target reads the file five more times.
+        assert message not in target.read_log()
+        peer.start_process()
+    wait_until(lambda: message in target.read_log(), "the target ignores the file")
+    assert_written_disk_is_intact(cluster, disk)
+    assert path.exists()

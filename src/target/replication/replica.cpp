@@ -58,7 +58,9 @@ Replica::Replica(const NodeContext& context, ShardId shard, ShardStore& store,
   tick_timer_->start({});
   if (shard == metadata_shard) {
     core_.is_truncating = true;
-    core_.tasks.spawn(resume_replacement(context, store), [this](const Status& status) {
+    Task<Status> resumption = resume_replacement(
+        context, store, [this] { return std::exchange(has_resync_request_, false); });
+    core_.tasks.spawn(std::move(resumption), [this](const Status& status) {
       if (!status) {
         log_warning("cannot resume the replacement of the metadata: {}", status.error().message);
       }
@@ -245,6 +247,7 @@ Status Replica::on_hello(PeerConnectionId id, Sender& sender) {
     return make_error(ErrorCode::unavailable, "the store may belong to another volume");
   }
   if (core_.is_truncating) {
+    has_resync_request_ = !core_.is_self_in_sync();
     return make_error(ErrorCode::busy, "the log is being truncated");
   }
   end_session();

@@ -91,7 +91,8 @@ class Replica {
 
   LatencyRange write_latency_;  // As of the last tick.
   TimePoint last_primary_contact_;
-  bool has_floor_request_ = false;  // Since the last report.
+  bool has_floor_request_ = false;   // Since the last report.
+  bool has_resync_request_ = false;  // Refused since resume_replacement() last read its file.
   bool had_session_ = false;
   std::string last_session_error_;
   bool is_last_error_no_space_ = false;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint32_t staging_format_version = 2;
 constexpr Duration read_retry_delay = 1s;
+// A wrong checksum is no misread once this many consecutive reads have returned the same bytes.
+constexpr int min_equal_read_count = 5;
 
 template <class State>
 struct StoredCopy {
@@ -55,8 +57,12 @@ Task<Status> save_copy(const NodeContext& context, const SavedCopy& copy) {
   });
 }
 
-// The file may have the only metadata, so it is read until it is intact or has been removed.
-Task<Result<AlignedBuffer>> read_staging_file(EventLoop& loop, std::string path) {
+// The file may have the only metadata, so it is read until it is intact or has been removed, or
+// until its damage is permanent and a running primary has the shard.
+Task<Result<AlignedBuffer>> read_staging_file(EventLoop& loop, std::string path,
+                                              Function<bool()> poll_resync_request) {
+  uint32_t last_checksum = 0;
+  int equal_read_count = 0;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     AlignedBuffer buffer;  // It outlives the file's operations.
     const Result<std::unique_ptr<File>> file = loop.open_file(path);
@@ -73,6 +79,17 @@ Task<Result<AlignedBuffer>> read_staging_file(EventLoop& loop, std::string path)
     if (status && !get_checksummed_payload(buffer.get_bytes()).empty()) {
       co_return buffer;
     }
+    if (status) {
+      const uint32_t checksum = compute_crc32c(buffer.get_bytes());
+      equal_read_count =
+          std::exchange(last_checksum, checksum) == checksum ? equal_read_count + 1 : 1;
+    } else {
+      equal_read_count = 0;
+    }
+    if (poll_resync_request() && equal_read_count >= min_equal_read_count) {
+      co_return make_error(ErrorCode::corruption,
+                           "{} is damaged, so the metadata is copied from the peer", path);
+    }
     if (is_first_attempt) {
       log_warning(
           "{}; the metadata shard waits until {} is readable. Remove it only if the peer is in "
@@ -83,9 +100,11 @@ Task<Result<AlignedBuffer>> read_staging_file(EventLoop& loop, std::string path)
   }
 }
 
-Task<Result<SavedCopy>> load_copy(const NodeContext& context) {
+Task<Result<SavedCopy>> load_copy(const NodeContext& context,
+                                  Function<bool()> poll_resync_request) {
   const std::string path = get_staging_path(context);
-  const Result<AlignedBuffer> buffer = co_await read_staging_file(context.loop, path);
+  const Result<AlignedBuffer> buffer =
+      co_await read_staging_file(context.loop, path, std::move(poll_resync_request));
   if (!buffer) {
     co_return forward_error(buffer);
   }
@@ -138,11 +157,12 @@ void remove_staging_file(const NodeContext& context) {
 }
 
 // The saved copy is a prefix of a log, so in a store that was replaced since, it is an old copy.
-Task<Status> resume_replacement(NodeContext context, ShardStore& store) {
+Task<Status> resume_replacement(NodeContext context, ShardStore& store,
+                                Function<bool()> poll_resync_request) {
   if (store.get_appended_state().position.lsn != 0) {
     co_return context.runtime.remove_file(get_staging_path(context));
   }
-  const Result<SavedCopy> copy = co_await load_copy(context);
+  const Result<SavedCopy> copy = co_await load_copy(context, std::move(poll_resync_request));
   if (!copy) {
     co_return copy.error().code == ErrorCode::not_found ? Status() : forward_error(copy);
   }

@@ -22,6 +22,9 @@ Task<Status> replace_through_file(NodeContext context, ShardStore& store, ShardS
 void remove_staging_file(const NodeContext& context);
 
 // Completes a replacement that a crash has interrupted. Does not suspend if there is none.
-Task<Status> resume_replacement(NodeContext context, ShardStore& store);
+// `poll_resync_request` returns whether a primary has tried to resync the shard since its last
+// call. Only then is a file with a permanently wrong checksum ignored, with ErrorCode::corruption.
+Task<Status> resume_replacement(NodeContext context, ShardStore& store,
+                                Function<bool()> poll_resync_request);
 
 }  // namespace fencevol
