@@ -38,12 +38,16 @@ Task<Result<ClaimState>> load_claim_state(NodeContext context) {
   if (std::ranges::count(buffer.get_bytes(), 0) == block_size) {
     co_return ClaimState{};
   }
-  const auto stored = decode<StoredClaim>(get_checksummed_payload(buffer.get_bytes()));
+  const ByteView payload = get_checksummed_payload(buffer.get_bytes());
+  if (payload.empty()) {
+    co_return make_error(ErrorCode::corruption, "{} has a wrong checksum", path);
+  }
+  const auto stored = decode<StoredClaim>(payload);
   if (!stored || stored->version != claim_format_version ||
       stored->cluster_id != context.cluster.cluster_id) {
-    co_return make_error(ErrorCode::corruption,
-                         "{} is damaged, or belongs to another cluster or release; if you remove "
-                         "it, the spare gets its assignment from the monitors",
+    co_return make_error(ErrorCode::invalid_argument,
+                         "{} belongs to another cluster or release; if you remove it, the spare "
+                         "gets its assignment from the monitors",
                          path);
   }
   co_return stored->state;

@@ -13,7 +13,8 @@ struct ClaimState {
   std::optional<SpareAssignment> assignment;  // It is final.
 };
 
-// A missing file has neither a claim nor an assignment.
+// A missing file has neither a claim nor an assignment. Fails with ErrorCode::corruption if the
+// file is damaged, and with ErrorCode::invalid_argument if it is of another cluster or release.
 Task<Result<ClaimState>> load_claim_state(NodeContext context);
 Task<Status> save_claim_state(NodeContext context, ClaimState state);
 

@@ -53,22 +53,49 @@ class SpareNode final : public Node {
                          context_.events.get_events()};
   }
 
-  Task<Status> run_until_assigned() {
+  // A damaged file may have held a claim that is in transit, so the spare makes no other claim. It
+  // still sends offers, because the reply of a pair that has assigned it replaces the file.
+  Task<Status> load_state() {
     const Result<ClaimState> loaded = co_await load_claim_state(context_);
-    if (!loaded) {
+    std::string problem;
+    if (loaded) {
+      state_ = *loaded;
+    } else if (loaded.error().code == ErrorCode::corruption ||
+               loaded.error().code == ErrorCode::io_error) {
+      problem = fmt::format(
+          "its file spare-claim is damaged ({}); remove it if every pair serves, and none has "
+          "this spare as a target",
+          loaded.error().message);
+    } else {
       co_return forward_error(loaded);
     }
-    state_ = *loaded;
+    if (std::exchange(claim_problem_, problem) != problem && !problem.empty()) {
+      log_warning("this spare asks the monitors for its assignment: {}", problem);
+    }
+    co_return {};
+  }
+
+  Task<Status> run_until_assigned() {
+    if (Status status = co_await load_state(); !status) {
+      co_return status;
+    }
     const Duration interval = std::clamp(context_.node.settings.spare_delay / 4, min_offer_interval,
                                          max_spare_offer_interval);
     while (!state_.assignment) {
-      co_await store_.inspect_store();
+      if (claim_problem_.empty()) {
+        co_await store_.inspect_store();
+      }
       if (Status status = co_await send_offers(); !status) {
         co_return status;
       }
       co_await sleep_for(context_.loop, state_.assignment      ? Duration{}
                                         : store_.is_checking() ? min_offer_interval
                                                                : interval);
+      if (!state_.assignment && !claim_problem_.empty()) {
+        if (Status status = co_await load_state(); !status) {
+          co_return status;
+        }
+      }
     }
     StoreParameters parameters =
         make_store_parameters(cluster_, state_.assignment->target, cluster_.data_shard_count);
@@ -116,12 +143,14 @@ class SpareNode final : public Node {
 
   Task<Result<SpareOfferReply>> send_offer(PairIndex pair) {
     const NodeConfig& node = context_.node;
+    // The monitors name no vacancy to a spare that has a problem.
+    const std::string& problem = claim_problem_.empty() ? store_.get_problem() : claim_problem_;
     const SpareOffer offer{.cluster_id = get_pair_cluster_id(cluster_.cluster_id, pair),
                            .name = node.name,
                            .address = node.address,
                            .failure_domain = node.failure_domain,
                            .data_capacity_bytes = store_.get_data_capacity_bytes(),
-                           .problem = store_.get_problem(),
+                           .problem = problem,
                            .claim = state_.pair == pair ? state_.claim : std::nullopt};
     size_t& leader_index = leader_indexes_[pair];
     Result<SpareOfferReply> reply;
@@ -165,7 +194,8 @@ class SpareNode final : public Node {
   uint32_t pair_count_;
   SpareStore store_;
   std::map<PairIndex, size_t> leader_indexes_;
-  ClaimState state_;  // As on the disk.
+  ClaimState state_;           // As on the disk.
+  std::string claim_problem_;  // Empty unless the last load of `state_` has failed.
   bool is_stopping_ = false;
   std::unique_ptr<Node> target_;
   RpcServer<GetSpareState, SpareState> state_server_{[this](GetSpareState) { return get_state(); }};
