@@ -378,6 +378,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K620](K620-verification-drops-a-cached-block.md): The verification before a format dropped the last intact copy of a block
 - [K621](K621-failed-open-of-the-staging-file.md): One failed open of the staged metadata left a joiner without any
 - [K622](K622-torn-staging-file-blocks-a-new-store.md): A torn staging file blocked the resync of a replaced store
+- [K660](K660-damaged-staging-file.md): A damaged staging file blocked the resync of the metadata
 - [K600](K600-salvage-omits-a-cached-block.md): A salvage export did not list a given-up block that its host cached
 - [K601](K601-unconverted-checksums-differ.md): After an upgrade, `check` said that equal replicas differ
 - [K602](K602-read-barrier-below-min-copies.md): Below `min_copies`, the reads of a client that has not written wait
@@ -520,6 +521,9 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1330](K1330-crashing-target-is-never-replaced.md): A target that exited during each opening was never replaced
 - [K1331](K1331-resynced-target-cannot-serve-alone.md): After a cold start with a blank target, that target could not serve alone
 - [K1332](K1332-downgrade-keeps-a-drain.md): Going back to 0.3.0 keeps a target drained for a spare (open)
+- [K1258](K1258-damaged-claim-file.md): A spare with a damaged claim file exited at each start
+- [K1650](K1650-config-apply-after-a-reset.md): After the guide's reset of a pair with a spare, `config apply` failed
+- [K1651](K1651-force-of-an-unlisted-spare.md): `force` did not find a spare that was added as the guide says
 - [K1000](K1000-one-failure-uses-every-spare.md): One failure used up every spare
 - [K1001](K1001-unsuitable-spare.md): A used or too small spare locked the intact target out
 - [K1002](K1002-ready-spare-is-not-used.md): A pair kept one copy although a spare was `ready`

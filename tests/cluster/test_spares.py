@@ -9,7 +9,7 @@ import pytest
 import time
 
 from clients import open_disk, run_qemu_io
-from harness import MIB, wait_until
+from harness import FENCEVOL, MIB, run_command, run_failing_command, wait_until
 from store_files import (
     create_sparse_file, find_block_offset, get_store_path, wait_for_reason, write_bytes_at
 )
@@ -457,3 +457,92 @@ def test_store_that_lacks_a_shard_is_no_second_copy(unstarted_cluster):
     start_new_spare(cluster)
     wait_for_targets(cluster, ["target-0", "spare-0"])
     cluster.create_disk()
+
+
+def get_claim_path(spare):
+    return spare.directory / "data" / "spare-claim"
+
+
+@pytest.mark.parametrize("damage", ["flipped_bit", "truncation"])
+def test_spare_in_use_restores_its_damaged_claim_file(unstarted_cluster, damage):
+    """K1258. The cold start waits for that spare."""
+    cluster = unstarted_cluster
+    disk = replace_second_target(cluster)
+    path = get_claim_path(cluster.spares[0])
+    content = path.read_bytes()
+    cluster.cut_power(cluster.nodes)
+    if damage == "flipped_bit":
+        flip_bit(path, 10)
+    else:
+        os.truncate(path, 10)
+    for node in [*cluster.spares, *cluster.monitors, cluster.targets[0], *cluster.hosts]:
+        node.start_process()
+    wait_for_targets(cluster, ["target-0", "spare-0"])
+    assert path.read_bytes() == content
+    cluster.run_cli("wait")
+    run_qemu_io(cluster.hosts[0], disk, "read -P 2 0 1M")
+
+
+def test_spare_with_a_damaged_claim_file_makes_no_claim(unstarted_cluster):
+    """K1258. The file may have held a claim in another pair."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=SETTINGS)
+    spare = start_new_spare(cluster)
+    wait_until(lambda: get_spare_states(cluster) == {"spare-0": "ready"}, "the spare is ready")
+    spare.stop_process()
+    get_claim_path(spare).write_bytes(b"\x5a" * BLOCK_SIZE)
+    spare.start_process()
+    wait_for_spare_problem(cluster, "spare-claim is damaged")
+    cluster.targets[1].kill_process()
+    wait_for_warning(cluster, "spare-0 cannot replace target-1: its file spare-claim is damaged")
+    time.sleep(3)  # Longer than spare_delay.
+    assert list_target_names(cluster) == ["target-0", "target-1"]
+    get_claim_path(spare).unlink()
+    wait_for_targets(cluster, ["target-0", "spare-0"])
+
+
+def start_two_pairs_with_a_spare_in_use(cluster):
+    """Returns the file from before the spare, which has replaced target-2 in pair 1."""
+    cluster.start_cluster(host_count=1, settings=SETTINGS, pair_count=2)
+    cluster.run_cli("disk", "create", "vm", "--size", 8 * MIB, "--pair", 1)
+    run_qemu_io(cluster.hosts[0], "vm", "write -P 3 0 1M")
+    other_path = shutil.copy(cluster.config_path, cluster.directory / "other.toml")
+    cluster.reopen_cluster("--spares", 1)
+    cluster.targets[2].kill_process()
+    wait_for_targets(cluster, ["target-0", "target-1", "spare-0", "target-3"])
+    return other_path
+
+
+def test_config_applies_after_the_reset_of_a_pair_with_a_spare(unstarted_cluster):
+    """K1650."""
+    cluster = unstarted_cluster
+    other_path = start_two_pairs_with_a_spare_in_use(cluster)
+    nodes = [cluster.targets[3], cluster.spares[0]]
+    cluster.cut_power(nodes)
+    for node in nodes:
+        shutil.rmtree(node.directory / "data")
+        node.start_process()
+    for node in nodes:
+        wait_for_reason(cluster, node, "an empty one is created")
+    reset_command = ["pair", "reset", 1, "--accept-data-loss"]
+    assert "another name in a copy of the file" in cluster.run_failing_cli(*reset_command)
+    other_path.write_text(other_path.read_text().replace('name = "target-2"', 'name = "retired"'))
+    run_command(FENCEVOL, "--config", other_path, *reset_command)
+    cluster.wait_for_health("redundant")
+    assert "changes applied: 0" in cluster.run_cli("config", "apply")
+
+
+def test_spare_that_the_file_lacks_can_be_forced(unstarted_cluster):
+    """K1651."""
+    cluster = unstarted_cluster
+    other_path = start_two_pairs_with_a_spare_in_use(cluster)
+    cluster.cut_power([*cluster.monitors, cluster.targets[3]])
+    for monitor in cluster.monitors:
+        monitor.start_process()
+    wait_until(lambda: "waiting for target-3" in cluster.try_cli("status").stdout, "pair 1 waits")
+    force_command = [FENCEVOL, "--config", other_path, "force", "--accept-data-loss"]
+    assert 'no node named "spare-1"' in run_failing_command(*force_command, "spare-1")
+    assert "spare-0 is the primary" in run_command(*force_command, "spare-0").stdout
+    cluster.targets[3].start_process()
+    cluster.run_cli("wait")
+    run_qemu_io(cluster.hosts[0], "vm", "read -P 3 0 1M")

@@ -178,8 +178,8 @@ Status check_no_replaced_store(const ClusterConfig& cluster, const View& view) {
       if (find_node(cluster, name)) {
         return make_error(ErrorCode::busy,
                           "{0}, which {1} has replaced, may have data; stop {1}, and start and "
-                          "force {0}. If its store is lost too, stop it, give its entry in this "
-                          "command's file another name, and repeat the command",
+                          "force {0}. If its store is lost too, stop it, give its entry another "
+                          "name in a copy of the file, and repeat the command with that copy",
                           name, entry.name);
       }
     }
@@ -210,6 +210,13 @@ Task<Status> reset_pair(AdminContext context, PairIndex index) {
 }
 
 Task<Status> force_node(AdminContext context, std::string name) {
+  // A spare can be listed only in the file on its own machine.
+  if (!find_node(context.cluster, name)) {
+    const PairSet discovered = co_await discover_targets(context);
+    if (find_node(discovered.get_cluster_context().cluster, name)) {
+      co_return co_await force_node(discovered.get_cluster_context(), name);
+    }
+  }
   const Result<NodeReference> node = find_node(context.cluster, name);
   if (!node) {
     co_return forward_error(node);
