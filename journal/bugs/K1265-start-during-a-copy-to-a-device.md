@@ -14,6 +14,20 @@ writes out the copy's dirty pages, and the scan of all segment headers, which ta
 **What remains.** A copy that writes nothing during the start, and whose process the target cannot see: between two runs of `dd`, from another machine, or stalled under another user while the target lacks root, as in the package's unit.
 The store's content cannot show that. If the rest of the source has only free segments, the incomplete copy has every block that the complete one refers to.
 
+**Two histories.** In one run of the expected failure, the source's last nonzero byte was at 19 of 64 MiB, so the device was byte for byte the source before the copy had ended. In one history the operator stops there, as `dd conv=sparse` does,
+and the target must serve. In the other, a second run of `dd` follows. The target reads the same bytes and counts in both, and gets the same messages.
+
+**Attempts.** So only preventing or surviving the later write can help. As root, on a loop device and Linux 7.3:
+
+| Attempt | Result |
+|---|---|
+| Verify every block before serving | `scrub` of the incomplete copy verified all 2,072 blocks |
+| Hold the device with `O_EXCL`, and with `flock` | `dd` writes it |
+| A write lease, as on a file | `EINVAL` |
+| Set the device read-only after opening it | `dd` fails, but so do the writes through the open descriptor, with `EPERM` |
+
+These options were only compared:
+
 | Option | Finding |
 |---|---|
 | A trailer in the last block, which matches a token in the superblock that each start changes | Not built. It is the only evidence of a sequential copy's end. An existing store has no free block there, and a new one would be smaller than its peer on an equal device. It also fails for a copy that is not sequential |
