@@ -650,3 +650,8 @@ after it. Their client had 200 requests in flight, and its other requests kept c
 Not checked: any time bound, since the machine was overloaded; that a trim fences no paused reader, because every client here also writes; a lower bound on a limited disk's rate, and the
 fair scheduler; `force` or a reset of several pairs with snapshots, shared disks or `min_copies = 2`; imports under faults; `--from plain` and aliases; the bounds on memory and on a resync's volume; the order of lock grants; the
 OpenStack drivers; separate machines. Power losses are emulated. The third recorder has one request at a time on each disk. The earlier commits' runs also retired pairs, a command that was reverted before the freeze.
+
+## Release 0.4.0 at full size
+
+**The question for a borrowed machine.** Do the promises hold with 64 hosts and 2,400 disks, at the highest load that 32 cores carry, while nodes fail? The development machine has 8 cores, and the earlier
+histories of this release did not reach a high load. One machine of 32 cores is the smallest that carries the main job.
