@@ -29,7 +29,7 @@ def test_incremental_backup_of_the_manual_has_writes_and_trims(shared_cluster, h
         handle.pwrite(os.urandom(4 * KIB), 6 * MIB)
         run_manual_step(shared_cluster, disk, 1, tmp_path, keeps_snapshots=True)
         assert (tmp_path / "vm-1.raw").read_bytes() == handle.pread(8 * MIB, 0)
-    assert [path.name for path in tmp_path.iterdir()] == ["vm-1.raw"]
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["vm-1.base", "vm-1.raw"]
     assert list_dirty_ranges(host, disk) == [
         (4 * KIB, 4 * KIB), (MIB, MIB), (3 * MIB, 8 * KIB), (6 * MIB, 4 * KIB)
     ]
