@@ -7,6 +7,7 @@ import pytest
 
 from clients import open_disk, read_range
 from harness import KIB, MIB, wait_until
+from test_returned_space import LONG_TIMEOUTS
 from test_single_writer import get_disk_info
 
 
@@ -114,4 +115,29 @@ def test_debt_outlasts_the_last_connection(shared_cluster, disk):
         cookie = handle.aio_pread(nbd.Buffer(4 * KIB), 0)
         assert not any(is_answered(handle, cookie) for _ in range(10))
         shared_cluster.run_cli("disk", "set", disk, "--bandwidth-limit", 0)
+        wait_until(lambda: is_answered(handle, cookie), "the read is admitted")
+
+
+# K1014. A host leaves a pair that has been idle for 60 s.
+def test_debt_outlasts_the_idle_timeout_of_a_pair(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, pair_count=3, settings=LONG_TIMEOUTS)
+    host = cluster.hosts[0]  # Its home is pair 1.
+    cluster.run_cli("disk", "create", "vm", "--size", "32M", "--pair", 0)
+    cluster.run_cli("disk", "create", "unlimited", "--size", "1M", "--pair", 2)
+    cluster.run_cli("disk", "set", "vm", "--bandwidth-limit", "64K")
+    with open_disk(host, "unlimited"):
+        with open_disk(host, "vm") as handle:
+            handle.pwrite(b"\x01" * 32 * MIB, 0)  # It leaves a debt of eight minutes.
+        time.sleep(3)  # Pair 0 is idle for longer than pair 2.
+
+    def has_left_pair():
+        time.sleep(1)
+        return cluster.get_status()["pairs"][2]["hosts"][0]["state"] == "stopped"
+
+    wait_until(has_left_pair, f"{host.name} has left pair 2", timeout=300)
+    with open_disk(host, "vm") as handle:
+        cookie = handle.aio_pread(nbd.Buffer(4 * KIB), 0)
+        assert not any(is_answered(handle, cookie) for _ in range(10))
+        cluster.run_cli("disk", "set", "vm", "--bandwidth-limit", 0)
         wait_until(lambda: is_answered(handle, cookie), "the read is admitted")

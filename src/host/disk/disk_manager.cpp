@@ -621,7 +621,7 @@ class DiskManagerImpl final : public DiskManager {
                    [this](Task<Status> task, Callback<Status> done) {
                      start_request(std::move(task), std::move(done));
                    },
-                   [this] { return running_count_ != 0; }};
+                   [this] { return running_count_ != 0 || writers_.has_retained_debt(); }};
   Inspection inspection_{store_.make_passive_store(), allocator_};
 
   std::optional<Status> open_status_;

@@ -79,6 +79,7 @@ class RetainedThrottles {
   void retain_throttle(uint64_t disk_id, std::unique_ptr<DiskThrottle> throttle);
   // Returns null unless the disk was closed with a debt that remains.
   std::unique_ptr<DiskThrottle> take_throttle(uint64_t disk_id);
+  bool has_debt() const { return !entries_.empty(); }
 
  private:
   struct Entry {

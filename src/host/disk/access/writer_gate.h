@@ -51,6 +51,8 @@ class WriterTable {
   void handle_probe(uint64_t disk_id, Callback<> answer);
   // Completes when no client of this host is obtaining the permission to write to the disk.
   Task<std::monostate> wait_for_takeovers(uint64_t disk_id);
+  // Whether a closed disk is still above its rate limit. That debt would end with the epoch.
+  bool has_retained_debt() const { return retained_throttles_.has_debt(); }
 
  private:
   friend class WriterGate;
