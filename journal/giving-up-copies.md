@@ -21,7 +21,8 @@ A monitor whose drive stalls keeps an accepted view uncommitted, so the confirma
 ends after a quarter of `fence_timeout`, and the merge waits without them before it tries again.
 
 A deferred merge is not stored. Its host repeats it once the pair is redundant, and after that host's epoch the usual cleanup finds it.
-Extents that only move to the child's map, or that a trim hides and has unmapped, are merged in a degraded pair too.
+Extents that only move to the child's map are merged in a degraded pair too. So are those that a trim hides and has unmapped, unless there is a grandparent
+([K1660](bugs/K1660-merge-exposes-the-grandparent.md)).
 
 ## Moves
 

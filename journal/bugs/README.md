@@ -571,7 +571,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K982](K982-zeroing-read-the-old-blocks.md): Zeroing with `NO_HOLE` read the old blocks
 - [K1530](K1530-direct-writes-had-no-budget.md): Direct writes copied their data without a budget
 - [K983](K983-successor-flushes-leaked-memory.md): A successor's flushes leaked memory on both hosts
-- [K1014](K1014-reconnect-escaped-the-rate-limit.md): A client escaped its rate limit by reconnecting (partly open)
+- [K1014](K1014-reconnect-escaped-the-rate-limit.md): A client escaped its rate limit by reconnecting
 - [K1262](K1262-core-dumps-contained-the-key.md): Core dumps contained the key
 - [K1240](K1240-old-key-was-invisible.md): Nothing showed that a node still accepted an old key
 - [K983](K983-bitmap-replies-exceeded-their-charge.md): Unread bitmap replies exceeded the host's memory
@@ -608,6 +608,10 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1600](K1600-disconnect-cut-off-deferred-reads.md): `DISC` cut off the reads that it had passed
 - [K1601](K1601-close-is-found-before-its-disconnect.md): A close is found before its `DISC`, and a shared attachment becomes stale (open)
 - [K1602](K1602-token-was-saved-before-its-record.md): A crash directly after an attach made the attachment stale
-- [K1620](K1620-template-deletion-fences-a-paused-host.md): The deletion of a template fences the paused host of its last clone (open)
+- [K1620](K1620-template-deletion-fences-a-paused-host.md): The deletion of a template fences the paused host of its last clone
+- [K1690](K1690-merging-host-kept-the-data-locks.md): A clone waited for the host that had merged its template
+- [K1660](K1660-merge-exposes-the-grandparent.md): After `force`, a trimmed extent read as an older snapshot
+- [K1661](K1661-half-kept-rollback.md): After `force`, a rolled-back disk read as a snapshot that nobody had chosen
+- [K1652](K1652-backup-continued-a-wrong-copy.md): The guide's incremental backup continued a wrong copy
 - [K1560](K1560-limits-of-the-space-rules.md): Two limits of the rules for space (open)
 - [K1670](K1670-force-of-a-spare-that-opens-its-store.md): `force` did not know a spare that was opening its store

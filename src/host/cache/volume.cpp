@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "host/cache/optional_lock.h"
 #include "host/cache/sharded_write_group.h"
 #include "runtime/loop/concurrency.h"
 
@@ -236,6 +237,18 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
     return get_shard(extent.shard).get_locks().is_unchanged_since({extent.extent, blocks}, mark);
   }
 
+  void acquire_optional_lock(ExtentAddress extent, Callback<Status> done) {
+    LockClient& locks = get_shard(extent.shard).get_locks();
+    const BlockSet blocks{extent.extent, BlockMask::make_full()};
+    locks.pin({.blocks = blocks, .mode = LockMode::exclusive, .options = {.is_optional = true}},
+              [&locks, blocks, done = std::move(done)](const PinResult& result) mutable {
+                if (result.status) {
+                  locks.unpin(blocks, LockMode::exclusive);
+                }
+                done(result.status);
+              });
+  }
+
  private:
   ShardClient& get_shard(ShardId shard) const {
     FENCEVOL_CHECK(to_integer(shard) < shards_.size(), "shard={} is_closed={}", shard, is_closed_);
@@ -348,6 +361,12 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
 std::unique_ptr<Volume> create_volume(const NodeContext& context, HostIdentity identity,
                                       std::shared_ptr<const Lease> lease, ViewPointer view) {
   return std::make_unique<CachedVolume>(context, identity, std::move(lease), std::move(view));
+}
+
+Task<Status> acquire_optional_lock(Volume& volume, ExtentAddress extent) {
+  co_return co_await await_callback<Status>([&](auto done) {
+    dynamic_cast<CachedVolume&>(volume).acquire_optional_lock(extent, std::move(done));
+  });
 }
 
 }  // namespace fencevol

@@ -120,5 +120,39 @@ TEST_F(ResizeRollback, TrimUnderASnapshotIsKeptOrLost) {
   EXPECT_TRUE(actual == value || actual == zero_value) << actual;
 }
 
+// K1660.
+TEST_F(ResizeRollback, TrimAboveADeletedSnapshotIsKeptOrLost) {
+  const std::string name = history.disks[disk].name;
+  run_command(CreateSnapshotsRequest{{name + "@old"}});
+  Client& writer = open_client(0);
+  const CellValue value = save_blocks(writer, 0);
+  run_command(CreateSnapshotsRequest{{name + "@new"}});
+  simulator.run_for(1s);
+  stop_second_target();
+  ASSERT_EQ(run_request(writer, OperationKind::trim, CellRange::make_blocks(0, blocks_per_extent)),
+            Outcome::success);
+  ASSERT_EQ(run_request(writer, OperationKind::flush), Outcome::success);
+  run_command(DeleteSnapshotsRequest{{name + "@new"}});
+  force_second_target_with_new_data();
+  const CellValue actual = read_block(open_client(1), 0);
+  EXPECT_TRUE(actual == value || actual == zero_value) << actual;
+}
+
+// K1661.
+TEST_F(ResizeRollback, RollbackToAnOlderSnapshotIsKeptOrLost) {
+  const std::string name = history.disks[disk].name;
+  run_command(CreateSnapshotsRequest{{name + "@old"}});
+  Client& writer = open_client(0);
+  const CellValue snapshot_value = save_blocks(writer, 0);
+  run_command(CreateSnapshotsRequest{{name + "@new"}});
+  save_blocks(writer, 0);
+  writer.get_process().kill_process();
+  simulator.run_for(1s);
+  stop_second_target();
+  run_command(RollBackRequest{{name + "@old"}});
+  force_second_target_with_new_data();
+  EXPECT_NE(read_block(open_client(1), 0), snapshot_value);
+}
+
 }  // namespace
 }  // namespace fencevol

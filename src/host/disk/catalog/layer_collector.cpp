@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "base/log.h"
+#include "host/disk/catalog/layer_usage.h"
 #include "host/disk/layers/trim_masks.h"
 #include "host/disk/redundancy.h"
 #include "runtime/loop/concurrency.h"
@@ -37,6 +38,30 @@ bool has_lost_entry(const LayerGraph& graph, uint64_t owner_id) {
   };
   return !graph.has_layer(owner_id) ||
          std::ranges::any_of(graph.list_owned_layers(owner_id), is_chain_broken);
+}
+
+// I26: a store that has missed a rollback still reads the disk through `layer`. Without that
+// layer's blocks it shows the parent's, which are the rollback's content only if the head has that
+// parent too.
+Task<Status> confirm_truncation(MetadataStore& store, const LayerGraph& graph, CatalogEntry layer) {
+  const CatalogEntry& disk = *graph.find_entry(layer.get_owner_id());
+  const CatalogEntry* head = graph.find_entry(disk.get_head_id());
+  if (disk.is_deleted || head == nullptr || head->get_parent_id() == layer.get_parent_id()) {
+    co_return {};
+  }
+  const NodeContext& node = store.get_context();
+  const Status status =
+      co_await confirm_redundancy(node, store.get_volume(), node.node.settings.lease_timeout);
+  if (status) {
+    co_return {};
+  }
+  const Result<bool> is_empty = co_await is_layer_empty(store, layer.id, layer.layer->size);
+  co_return is_empty.value_or(false) ? Status{} : status;
+}
+
+// The trim masks are advisory, so no other failure of theirs stops a merge.
+bool is_refused(const Status& mask_status) {
+  return !mask_status && mask_status.error().code == ErrorCode::busy;
 }
 
 template <class Predicate>
@@ -116,8 +141,9 @@ Task<Status> LayerCollector::lock_owners(std::set<uint64_t>& owner_ids, OwnerLoc
 }
 
 Task<Status> LayerCollector::collect_and_unlock(LayerGraph& graph, OwnerLocks::value_type& owner,
+                                                MergeOptions options,
                                                 std::set<uint64_t>& template_ids) {
-  Status status = co_await collect_owner(graph, owner.first, /*clone_id=*/0, template_ids);
+  Status status = co_await collect_owner(graph, owner.first, /*clone_id=*/0, options, template_ids);
   std::set<uint64_t> clone_ids;
   for (const uint64_t id : graph.list_owned_layers(owner.first)) {
     if (const CatalogEntry* child = graph.find_clone_child(*graph.find_entry(id))) {
@@ -145,12 +171,16 @@ Task<Status> LayerCollector::merge_into_clone(uint64_t owner_id, uint64_t clone_
   if (!status || has_lost_entry(graph, clone_id)) {
     co_return status;
   }
-  co_return co_await collect_owner(graph, owner_id, clone_id, template_ids);
+  const MergeOptions options{
+      .deadline = context_.store.get_context().loop.get_time() + clone_merge_timeout,
+      .is_optional = true};
+  co_return co_await collect_owner(graph, owner_id, clone_id, options, template_ids);
 }
 
 // Only the holder of an owner's lock adds a reference to one of its layers, so the scan finds all.
 Task<Status> LayerCollector::collect_layers(std::set<uint64_t> owner_ids,
                                             std::set<uint64_t>* skipped_ids) {
+  const MergeOptions options{.is_optional = skipped_ids != nullptr};
   Status result;
   while (!owner_ids.empty()) {
     OwnerLocks locks;
@@ -171,8 +201,9 @@ Task<Status> LayerCollector::collect_layers(std::set<uint64_t> owner_ids,
     }
     std::vector<Status> statuses(locked_ids.size());
     std::ignore = co_await for_each_index(statuses.size(), owner_concurrency, [&](uint64_t index) {
-      return store_result(collect_and_unlock(graph, *locks.find(locked_ids[index]), owner_ids),
-                          statuses[index]);
+      return store_result(
+          collect_and_unlock(graph, *locks.find(locked_ids[index]), options, owner_ids),
+          statuses[index]);
     });
     if (const auto failure = std::ranges::find_if(statuses, std::logical_not());
         failure != statuses.end()) {
@@ -191,13 +222,15 @@ Task<Status> LayerCollector::scan_layers(const std::vector<uint64_t>& owner_ids,
 }
 
 Task<Status> LayerCollector::collect_owner(LayerGraph& graph, uint64_t owner_id, uint64_t clone_id,
-                                           std::set<uint64_t>& template_ids) {
+                                           MergeOptions options, std::set<uint64_t>& template_ids) {
   if (has_lost_entry(graph, owner_id)) {
     co_return {};
   }
   Status status;
-  std::set<uint64_t> unmerged_ids;
-  const auto is_truncatable = [&](const auto& entry) { return needs_truncation(graph, entry); };
+  std::set<uint64_t> kept_ids;
+  const auto is_truncatable = [&](const CatalogEntry& entry) {
+    return !kept_ids.contains(entry.id) && needs_truncation(graph, entry);
+  };
   const auto find_child = [&](const CatalogEntry& entry) {
     const CatalogEntry* child = graph.find_clone_child(entry);
     return child != nullptr && child->get_owner_id() == clone_id && graph.is_needed(child->id)
@@ -205,17 +238,23 @@ Task<Status> LayerCollector::collect_owner(LayerGraph& graph, uint64_t owner_id,
                : graph.find_merge_child(entry);
   };
   const auto is_mergeable = [&](const CatalogEntry& entry) {
-    return !unmerged_ids.contains(entry.id) && find_child(entry) != nullptr;
+    const CatalogEntry* child = find_child(entry);
+    return !kept_ids.contains(entry.id) && child != nullptr && graph.is_needed(child->id);
   };
-  const TimePoint deadline =
-      clone_id == 0 ? TimePoint::max()
-                    : context_.store.get_context().loop.get_time() + clone_merge_timeout;
   while (status) {
     if (auto snapshot = find_owned_layer(graph, owner_id, is_abandoned_snapshot)) {
       increment_counter<"snapshot.pending_deleted">();
       snapshot->delete_layered_name();
       status = co_await update_entry(graph, *snapshot);
     } else if (const auto layer = find_owned_layer(graph, owner_id, is_truncatable)) {
+      if (const Status evidence = co_await confirm_truncation(context_.store, graph, *layer);
+          !evidence) {
+        log_warning("layer {} of disk '{}' is freed later: {}", layer->id,
+                    graph.find_entry(owner_id)->name, evidence.error().message);
+        defer_collection(*layer);
+        kept_ids.insert(layer->id);
+        continue;
+      }
       const CatalogEntry* parent = graph.find_entry(layer->get_parent_id());
       if (parent != nullptr && parent->get_owner_id() != owner_id) {
         template_ids.insert(parent->get_owner_id());
@@ -223,11 +262,11 @@ Task<Status> LayerCollector::collect_owner(LayerGraph& graph, uint64_t owner_id,
       status = co_await truncate_layer(graph, *layer);
     } else if (const auto parent = find_owned_layer(graph, owner_id, is_mergeable)) {
       const Status merge_status =
-          co_await merge_layer(graph, *parent, *find_child(*parent), deadline);
+          co_await merge_layer(graph, *parent, *find_child(*parent), options);
       if (!merge_status) {
         log_warning("layer {} of disk '{}' is merged later: {}", parent->id,
                     graph.find_entry(owner_id)->name, merge_status.error().message);
-        unmerged_ids.insert(parent->id);
+        kept_ids.insert(parent->id);
       }
     } else {
       break;
@@ -258,20 +297,23 @@ Task<Status> LayerCollector::truncate_layer(LayerGraph& graph, CatalogEntry entr
 }
 
 Task<Status> LayerCollector::merge_layer(LayerGraph& graph, CatalogEntry parent, CatalogEntry child,
-                                         TimePoint deadline) {
+                                         MergeOptions options) {
   // I23: foreign data must not be copied into an extent whose stamp is valid.
   Status status = co_await foreign_data_.recover_volume();
   if (status) {
-    // The masks are advisory, so their failure stops no merge.
-    std::ignore = co_await inherit_trim_masks(context_.store, parent, child.id);
+    const Status mask_status =
+        co_await inherit_trim_masks(context_.store, parent, child.id, options.is_optional);
+    if (is_refused(mask_status)) {
+      defer_collection(parent);
+      co_return mask_status;
+    }
     const MergeChild merge_child{child.id, child.get_owner_id(),
                                  graph.find_entry(child.get_owner_id())->get_head_id() == child.id};
     const MergeResult result =
-        co_await merge_into_child(context_, copy_limiters_, parent, merge_child, deadline);
+        co_await merge_into_child(context_, copy_limiters_, parent, merge_child, options);
     status = result.status;
     if (result.is_deferred) {
-      increment_counter<"snapshot.merge_deferred">();
-      deferred_owner_ids_.insert(parent.get_owner_id());
+      defer_collection(parent);
     }
   }
   if (!status) {
@@ -281,7 +323,12 @@ Task<Status> LayerCollector::merge_layer(LayerGraph& graph, CatalogEntry parent,
   // A dirty bitmap since an older snapshot of the same disk needs the blocks of zeros.
   if (const CatalogEntry* ancestor = graph.find_entry(parent.get_parent_id());
       ancestor == nullptr || ancestor->get_owner_id() != child.get_owner_id()) {
-    std::ignore = co_await free_trimmed_blocks(context_.store, context_.catalog, child);
+    status =
+        co_await free_trimmed_blocks(context_.store, context_.catalog, child, options.is_optional);
+    if (is_refused(status)) {
+      defer_collection(parent);
+      co_return status;
+    }
     if (status = context_.cancellation.check_caller(); !status) {
       co_return status;
     }
@@ -292,6 +339,11 @@ Task<Status> LayerCollector::merge_layer(LayerGraph& graph, CatalogEntry parent,
   co_await context_.catalog.acquire_scan_lock(scan_lock, LockMode::exclusive);
   increment_counter<"snapshot.layer_merged">();
   co_return co_await update_entry(graph, child);
+}
+
+void LayerCollector::defer_collection(const CatalogEntry& layer) {
+  increment_counter<"snapshot.merge_deferred">();
+  deferred_owner_ids_.insert(layer.get_owner_id());
 }
 
 // P8: a disk that was open during a merge still has the empty layer in its chain.

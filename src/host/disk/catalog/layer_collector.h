@@ -30,20 +30,21 @@ class LayerCollector {
   // lock is taken, and adds their ids to `skipped_ids`.
   Task<Status> collect_all_layers(const std::vector<CatalogEntry>& entries,
                                   std::set<uint64_t>& skipped_ids);
-  // Call it periodically. Repeats the merges that have lacked the evidence of I26, a clone's lock,
-  // or time.
+  // Call it periodically. Repeats the merges and truncations that have lacked the evidence of I26,
+  // a lock, or time.
   Task<> resume_deferred_merges();
 
  private:
   using OwnerLocks = std::map<uint64_t, AdvisoryLockGuard>;
 
-  // Without `skipped_ids`, it waits for the locks that are taken.
+  // Without `skipped_ids`, it waits for the locks that are taken. With it, no command needs the
+  // merges, so they are optional.
   Task<Status> collect_layers(std::set<uint64_t> owner_ids, std::set<uint64_t>* skipped_ids);
   // Moves the ids whose locks are free from `owner_ids` to `locks`. With `may_wait`, and if there
   // is none, it waits for one.
   Task<Status> lock_owners(std::set<uint64_t>& owner_ids, OwnerLocks& locks, bool may_wait);
   Task<Status> collect_and_unlock(LayerGraph& graph, OwnerLocks::value_type& owner,
-                                  std::set<uint64_t>& template_ids);
+                                  MergeOptions options, std::set<uint64_t>& template_ids);
   // Sets `graph` to the part of the catalog that concerns `owner_ids`.
   Task<Status> scan_layers(const std::vector<uint64_t>& owner_ids, LayerGraph& graph);
   // Merges the layers of the deleted disk `owner_id`, whose lock the caller holds, into the clone.
@@ -52,10 +53,11 @@ class LayerCollector {
   // These require the owner's maintenance lock, and keep `graph` current. `clone_id` is zero, or a
   // clone whose lock is held too.
   Task<Status> collect_owner(LayerGraph& graph, uint64_t owner_id, uint64_t clone_id,
-                             std::set<uint64_t>& template_ids);
+                             MergeOptions options, std::set<uint64_t>& template_ids);
   Task<Status> truncate_layer(LayerGraph& graph, CatalogEntry entry);
   Task<Status> merge_layer(LayerGraph& graph, CatalogEntry parent, CatalogEntry child,
-                           TimePoint deadline);
+                           MergeOptions options);
+  void defer_collection(const CatalogEntry& layer);
   Task<Status> remove_layer(LayerGraph& graph, CatalogEntry entry);
   Task<Status> update_entry(LayerGraph& graph, CatalogEntry entry);
 

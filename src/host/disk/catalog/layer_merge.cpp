@@ -6,6 +6,7 @@
 #include "host/disk/catalog/layer_merge.h"
 
 #include "base/counters.h"
+#include "host/cache/optional_lock.h"
 #include "host/disk/layers/layer_lookup.h"
 #include "host/disk/redundancy.h"
 #include "runtime/loop/concurrency.h"
@@ -44,7 +45,7 @@ struct MapPins {
 class LayerMerge {
  public:
   LayerMerge(const LayerContext& context, CopyLimiters& limiters, CatalogEntry parent,
-             MergeChild child, TimePoint deadline)
+             MergeChild child, MergeOptions options)
       : context_(context),
         limiters_(limiters),
         store_(context.store),
@@ -54,7 +55,7 @@ class LayerMerge {
         is_upward_(parent_.layer->was_cloned || parent_.get_owner_id() != child.owner_id),
         is_child_writable_(child.is_writable),
         child_owner_id_(child.owner_id),
-        deadline_(deadline),
+        options_(options),
         child_(context.io.create_write_state(child.id)) {}
 
   Task<Status> merge_layer() {
@@ -88,7 +89,7 @@ class LayerMerge {
       for (const ExtentMerge& merge : *batch) {
         first_failure_ = first_failure_.and_then([&] { return merge.status; });
       }
-      if (has_merged_extent_ && store_.get_context().loop.get_time() >= deadline_) {
+      if (has_merged_extent_ && store_.get_context().loop.get_time() >= options_.deadline) {
         has_deferred_copies_ = true;
         co_return make_error(ErrorCode::busy, "it continues in the background");
       }
@@ -118,20 +119,27 @@ class LayerMerge {
     co_return status;
   }
 
+  Task<Result<BlockPin>> pin_map(uint64_t layer_id, uint64_t disk_extent, LockMode mode) {
+    Result<BlockPin> pin = co_await store_.pin_intact_block(
+        get_map_block(layer_id, disk_extent), mode, {.is_optional = options_.is_optional});
+    if (pin) {
+      store_.schedule_lock_release(pin->get_block());
+    } else {
+      has_deferred_copies_ |= pin.error().code == ErrorCode::busy;
+    }
+    co_return pin;
+  }
+
   // I11: requests pin the layers in the same order.
   Task<Result<MapPins>> pin_maps(uint64_t disk_extent, LockMode mode) {
-    Result<BlockPin> child =
-        co_await store_.pin_intact_block(get_map_block(child_.disk_id, disk_extent), mode);
+    Result<BlockPin> child = co_await pin_map(child_.disk_id, disk_extent, mode);
     if (!child) {
       co_return forward_error(child);
     }
-    store_.schedule_lock_release(child->get_block());
-    Result<BlockPin> parent =
-        co_await store_.pin_intact_block(get_map_block(parent_.id, disk_extent), mode);
+    Result<BlockPin> parent = co_await pin_map(parent_.id, disk_extent, mode);
     if (!parent) {
       co_return forward_error(parent);
     }
-    store_.schedule_lock_release(parent->get_block());
     co_return MapPins{std::move(*child), std::move(*parent)};
   }
 
@@ -150,10 +158,12 @@ class LayerMerge {
   }
 
   // I26: a trim can free the child's blocks once no ancestor maps their extent, although a store
-  // may lack the child's opaque flag.
+  // may lack the child's opaque flag. Without that flag, the parent's blocks hide the
+  // grandparent's.
   bool needs_redundancy(const ExtentMerge& merge) const {
-    return has_blocks_to_copy(merge) ||
-           (get_mapping(merge.child) != 0 && get_mapping(merge.parent) != 0);
+    const bool exposes_grandparent = !merge.is_parent_visible() && parent_.get_parent_id() != 0;
+    return has_blocks_to_copy(merge) || (get_mapping(merge.parent) != 0 &&
+                                         (get_mapping(merge.child) != 0 || exposes_grandparent));
   }
 
   // Keeps both copies of each extent that needs redundancy.
@@ -219,7 +229,9 @@ class LayerMerge {
       }
     }
     co_await for_each_merge(batch, &LayerMerge::reclaim_hidden_blocks, /*includes_failed=*/true);
-    co_return co_await replace_entries(transaction, *pins, batch);
+    Status status = co_await replace_entries(transaction, *pins, batch);
+    release_data_locks(batch);
+    co_return status;
   }
 
   // Stores the result of each `step` in its ExtentMerge.
@@ -238,8 +250,44 @@ class LayerMerge {
   }
 
   Task<Status> map_child_extent(ExtentMerge merge) {
+    if (options_.is_optional) {
+      // The lock stays cached for the mapping, whose own request would not be optional.
+      const Result<BlockPin> pin =
+          co_await pin_map(child_.disk_id, merge.disk_extent, LockMode::exclusive);
+      if (!pin) {
+        co_return forward_error(pin);
+      }
+    }
     const auto extent = co_await context_.map.pin_mapped_extent(child_, merge.disk_extent);
     co_return extent ? Status{} : forward_error(extent);
+  }
+
+  // A silent host can have given up its map locks, and still hold those of the data.
+  Task<Status> acquire_data_locks(const Batch& batch) {
+    std::vector<Task<Status>> tasks;
+    for (const ExtentMerge& merge : batch) {
+      if (merge.status && has_blocks_to_copy(merge) && get_mapping(merge.child) != 0) {
+        tasks.push_back(acquire_optional_lock(volume_, get_address(merge.child)));
+      }
+      if (merge.status && get_mapping(merge.parent) != 0 &&
+          (has_blocks_to_copy(merge) || !merge.is_parent_visible())) {
+        tasks.push_back(acquire_optional_lock(volume_, get_address(merge.parent)));
+      }
+    }
+    Status status = co_await run_concurrently(std::move(tasks));
+    has_deferred_copies_ |= !status;
+    co_return status;
+  }
+
+  // I24: the disk's host must not wait for this one. I9: copy_batch() has committed the mappings.
+  void release_data_locks(const Batch& batch) {
+    for (const ExtentMerge& merge : batch) {
+      for (const MapEntry entry : {merge.child, merge.parent}) {
+        if (has_blocks_to_copy(merge) && get_mapping(entry) != 0) {
+          volume_.try_release_lock(get_address(entry), BlockMask::make_full());
+        }
+      }
+    }
   }
 
   // Afterwards the child's data and mappings are committed, and the copies are on every store.
@@ -247,6 +295,11 @@ class LayerMerge {
     for (ExtentMerge& merge : batch) {
       const Status status = std::exchange(merge, read_entries(pins, merge.disk_extent)).status;
       merge.status = status.and_then([&] { return merge.status; });
+    }
+    if (options_.is_optional) {
+      if (Status status = co_await acquire_data_locks(batch); !status) {
+        co_return status;
+      }
     }
     co_await for_each_merge(batch, &LayerMerge::copy_extent);
     // Another host has committed its writes when it gave up their locks.
@@ -415,7 +468,7 @@ class LayerMerge {
   const bool is_child_writable_;
   const uint64_t child_owner_id_;
   const TimePoint start_time_ = store_.get_context().loop.get_time();
-  const TimePoint deadline_;
+  const MergeOptions options_;
   DiskWriteState child_;
   uint64_t max_added_bytes_ = 0;  // By the copy of one extent of the current batch.
   Status first_failure_;
@@ -427,10 +480,10 @@ class LayerMerge {
 }  // namespace
 
 Task<MergeResult> merge_into_child(const LayerContext& context, CopyLimiters& limiters,
-                                   CatalogEntry parent, MergeChild child, TimePoint deadline) {
+                                   CatalogEntry parent, MergeChild child, MergeOptions options) {
   const NodeContext& node = context.store.get_context();
   for (int pass = 1;; ++pass) {
-    LayerMerge merge(context, limiters, parent, child, deadline);
+    LayerMerge merge(context, limiters, parent, child, options);
     const Status status = co_await merge.merge_layer();
     if (!status && status.error().code == ErrorCode::no_space && merge.has_freed_space() &&
         pass < max_pass_count) {

@@ -27,8 +27,15 @@ struct CopyLimiters {
 
 struct MergeResult {
   Status status;
-  // confirm_redundancy() has failed, or the deadline has passed, so a later merge can do more.
+  // confirm_redundancy() has failed, the deadline has passed, or an optional lock was refused, so a
+  // later merge can do more.
   bool is_deferred = false;
+};
+
+struct MergeOptions {
+  TimePoint deadline = TimePoint::max();
+  // I24: no command needs the merge, so it is deferred instead of waiting for a silent host.
+  bool is_optional = false;
 };
 
 struct MergeChild {
@@ -41,8 +48,8 @@ struct MergeChild {
 // is empty. An extent with lost or unreadable data stays, and so does one whose copy exceeds the
 // background space, except for its blocks that the child hides; the other extents are still merged.
 // While confirm_redundancy() fails, each extent that needs a copy stays too. The first batch that
-// ends after `deadline` is the last.
+// ends after `options.deadline` is the last.
 Task<MergeResult> merge_into_child(const LayerContext& context, CopyLimiters& limiters,
-                                   CatalogEntry parent, MergeChild child, TimePoint deadline);
+                                   CatalogEntry parent, MergeChild child, MergeOptions options);
 
 }  // namespace fencevol

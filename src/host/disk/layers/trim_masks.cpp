@@ -1,6 +1,7 @@
 #include "host/disk/layers/trim_masks.h"
 
 #include "base/counters.h"
+#include "host/cache/optional_lock.h"
 #include "host/disk/layers/layer_reader.h"
 #include "runtime/loop/concurrency.h"
 
@@ -81,12 +82,13 @@ Task<Status> for_each_batch(MetadataStore& store, CatalogEntry layer,
 }
 
 // The exclusive map pin excludes the clients' requests to the extents of `batch`.
-Task<Status> update_masks(MetadataStore& store, uint64_t layer_id, Batch batch, MaskUpdate update) {
+Task<Status> update_masks(MetadataStore& store, uint64_t layer_id, Batch batch, MaskUpdate update,
+                          bool is_optional) {
   Transaction transaction = co_await store.get_journal().start_transaction(
       get_transaction_size(batch.size(), batch.size() * sizeof(BlockMask)));
   const uint64_t first_extent = batch.front().disk_extent;
-  const Result<BlockPin> map =
-      co_await store.pin_intact_block(get_map_block(layer_id, first_extent), LockMode::exclusive);
+  const Result<BlockPin> map = co_await store.pin_intact_block(
+      get_map_block(layer_id, first_extent), LockMode::exclusive, {.is_optional = is_optional});
   if (!map) {
     co_return forward_error(map);
   }
@@ -114,11 +116,17 @@ Task<Status> update_masks(MetadataStore& store, uint64_t layer_id, Batch batch, 
   co_return status;
 }
 
-Task<Status> inherit_mask(MetadataStore& store, ExtentTrim trim, MapEntry entry, BlockMask& mask) {
+Task<Status> inherit_mask(MetadataStore& store, ExtentTrim trim, MapEntry entry, BlockMask& mask,
+                          bool is_optional) {
   if (is_entry_terminal(entry)) {
     co_return {};
   }
   if (const auto address = get_entry_address(store.get_geometry(), entry)) {
+    if (is_optional) {
+      if (Status status = co_await acquire_optional_lock(store.get_volume(), *address); !status) {
+        co_return status;
+      }
+    }
     trim.blocks -= co_await find_mapped_blocks(store.get_volume(), *address, trim.blocks);
     store.get_volume().try_release_lock(*address, BlockMask::make_full());
   }
@@ -142,11 +150,16 @@ Task<Status> find_zero_blocks(Volume& volume, ExtentAddress extent, ByteRange ru
 
 // I26: an opaque entry is no reason to free a block, because a store may lack that flag.
 Task<Status> free_extent_blocks(MetadataStore& store, LayerIds ancestor_ids, uint64_t disk_extent,
-                                MapEntry entry, BlockMask& mask) {
+                                MapEntry entry, BlockMask& mask, bool is_optional) {
   const std::optional<ExtentAddress> address = get_entry_address(store.get_geometry(), entry);
   if (!address || is_entry_lost(entry) || mask.is_empty()) {
     mask = {};
     co_return {};
+  }
+  if (is_optional) {
+    if (Status status = co_await acquire_optional_lock(store.get_volume(), *address); !status) {
+      co_return status;
+    }
   }
   LayerLookup ancestors(store);
   co_await ancestors.find_blocks(ancestor_ids, disk_extent, mask, LayerLookup::Precision::exact);
@@ -167,7 +180,8 @@ Task<Status> free_extent_blocks(MetadataStore& store, LayerIds ancestor_ids, uin
 }
 
 Task<Status> free_batch_blocks(MetadataStore& store, Catalog& catalog, const CatalogEntry& layer,
-                               std::optional<LayerChain>& ancestors, Batch batch) {
+                               std::optional<LayerChain>& ancestors, Batch batch,
+                               bool is_optional) {
   if (!ancestors) {
     const CatalogEntry parent{.layer = LayerRecord{.head_id = layer.get_parent_id()}};
     Result<LayerChain> chain = co_await catalog.read_chain(parent);
@@ -177,9 +191,10 @@ Task<Status> free_batch_blocks(MetadataStore& store, Catalog& catalog, const Cat
     ancestors = std::move(*chain);
   }
   const MaskUpdate update = [&](ExtentTrim trim, MapEntry entry, BlockMask& mask) {
-    return free_extent_blocks(store, ancestors->layer_ids, trim.disk_extent, entry, mask);
+    return free_extent_blocks(store, ancestors->layer_ids, trim.disk_extent, entry, mask,
+                              is_optional);
   };
-  co_return co_await update_masks(store, layer.id, std::move(batch), update);
+  co_return co_await update_masks(store, layer.id, std::move(batch), update, is_optional);
 }
 
 Task<Status> clear_mask(BlockMask& mask) {
@@ -236,29 +251,33 @@ Task<> remove_trimmed_blocks(MetadataStore& store, uint64_t layer_id, uint64_t d
   }
 }
 
-Task<Status> inherit_trim_masks(MetadataStore& store, CatalogEntry parent, uint64_t child_id) {
-  const MaskUpdate update = [&store](ExtentTrim trim, MapEntry entry, BlockMask& mask) {
-    return inherit_mask(store, trim, entry, mask);
+Task<Status> inherit_trim_masks(MetadataStore& store, CatalogEntry parent, uint64_t child_id,
+                                bool is_optional) {
+  const MaskUpdate update = [&](ExtentTrim trim, MapEntry entry, BlockMask& mask) {
+    return inherit_mask(store, trim, entry, mask, is_optional);
   };
-  const Status status = co_await for_each_batch(
-      store, parent, [&](Batch batch) { return update_masks(store, child_id, batch, update); });
+  const Status status = co_await for_each_batch(store, parent, [&](Batch batch) {
+    return update_masks(store, child_id, batch, update, is_optional);
+  });
   Journal& journal = store.get_journal();
   co_await journal.commit(journal.get_change_position(
       get_trim_block(child_id, 0), get_trim_block(child_id, max_trim_extent_count - 1)));
   co_return status;
 }
 
-Task<Status> free_trimmed_blocks(MetadataStore& store, Catalog& catalog, CatalogEntry layer) {
+Task<Status> free_trimmed_blocks(MetadataStore& store, Catalog& catalog, CatalogEntry layer,
+                                 bool is_optional) {
   std::optional<LayerChain> ancestors;
   co_return co_await for_each_batch(store, layer, [&](Batch batch) {
-    return free_batch_blocks(store, catalog, layer, ancestors, std::move(batch));
+    return free_batch_blocks(store, catalog, layer, ancestors, std::move(batch), is_optional);
   });
 }
 
 Task<Status> clear_trim_masks(MetadataStore& store, CatalogEntry layer) {
   const MaskUpdate update = [](ExtentTrim, MapEntry, BlockMask& mask) { return clear_mask(mask); };
-  co_return co_await for_each_batch(
-      store, layer, [&](Batch batch) { return update_masks(store, layer.id, batch, update); });
+  co_return co_await for_each_batch(store, layer, [&](Batch batch) {
+    return update_masks(store, layer.id, batch, update, /*is_optional=*/false);
+  });
 }
 
 }  // namespace fencevol

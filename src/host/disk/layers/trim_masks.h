@@ -19,11 +19,14 @@ Task<> add_trimmed_blocks(MetadataStore& store, uint64_t layer_id, uint64_t disk
 Task<> remove_trimmed_blocks(MetadataStore& store, uint64_t layer_id, uint64_t disk_extent,
                              BlockMask blocks);
 
-// These three require the maintenance locks of the layers' owners.
+// These three require the maintenance locks of the layers' owners. I24: with `is_optional`, they
+// fail with ErrorCode::busy instead of waiting for a silent host.
 // Gives `child_id` the trimmed blocks of `parent` that it does not hide, before their merge.
-Task<Status> inherit_trim_masks(MetadataStore& store, CatalogEntry parent, uint64_t child_id);
+Task<Status> inherit_trim_masks(MetadataStore& store, CatalogEntry parent, uint64_t child_id,
+                                bool is_optional);
 // Frees the trimmed blocks that no ancestor has. No dirty bitmap may cover `layer`.
-Task<Status> free_trimmed_blocks(MetadataStore& store, Catalog& catalog, CatalogEntry layer);
+Task<Status> free_trimmed_blocks(MetadataStore& store, Catalog& catalog, CatalogEntry layer,
+                                 bool is_optional);
 // For a layer whose slot passes to another.
 Task<Status> clear_trim_masks(MetadataStore& store, CatalogEntry layer);
 
