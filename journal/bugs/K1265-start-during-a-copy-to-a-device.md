@@ -14,7 +14,7 @@ writes out the copy's dirty pages, and the scan of all segment headers, which ta
 **What remains.** A copy that writes nothing during the start, and whose process the target cannot see: between two runs of `dd`, from another machine, or stalled under another user while the target lacks root, as in the package's unit.
 The store's content cannot show that. If the rest of the source has only free segments, the incomplete copy has every block that the complete one refers to.
 
-**Two histories.** In one run of the expected failure, the source's last nonzero byte was at 19 of 64 MiB, so the device was byte for byte the source before the copy had ended. In one history the operator stops there, as `dd conv=sparse` does,
+**Two histories.** In one run of the expected failure's steps, the source's last nonzero byte was at 19 of 64 MiB, so the device was byte for byte the source before the copy had ended. In one history the operator stops there, as `dd conv=sparse` does,
 and the target must serve. In the other, a second run of `dd` follows. The target reads the same bytes and counts in both, and gets the same messages.
 
 **Attempts.** So only preventing or surviving the later write can help. As root, on a loop device and Linux 7.3:
