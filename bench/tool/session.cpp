@@ -79,6 +79,21 @@ void recreate_disks(const ClusterCommands& commands, const std::string& name_pre
   }
 }
 
+// On a slow machine, a cluster that has just started can miss the timeout of `fencevol status`.
+std::string fetch_cluster_id(const ClusterCommands& commands) {
+  constexpr int max_attempt_count = 10;
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return commands.fetch_status().at("cluster_id");
+    } catch (const SetupError& error) {
+      const std::string_view message = error.what();
+      if (attempt == max_attempt_count || message.find("did not answer") == std::string::npos) {
+        throw;
+      }
+    }
+  }
+}
+
 }  // namespace
 
 SessionOptions resolve_options(SessionOptions options, const Workload& workload) {
@@ -185,7 +200,7 @@ FleetState Session::prepare_disks(std::vector<DiskState> auxiliary_disks) {
   std::optional<ClusterCommands> commands;
   std::string cluster_id;
   if (!options_.config_path.empty()) {
-    cluster_id = commands.emplace(options_.config_path).fetch_status().at("cluster_id");
+    cluster_id = fetch_cluster_id(commands.emplace(options_.config_path));
   }
   std::optional<FleetState> state = load_reusable_state(cluster_id);
   needs_prefill_ = !state;

@@ -615,3 +615,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1652](K1652-backup-continued-a-wrong-copy.md): The guide's incremental backup continued a wrong copy
 - [K1560](K1560-limits-of-the-space-rules.md): Two limits of the rules for space (open)
 - [K1670](K1670-force-of-a-spare-that-opens-its-store.md): `force` did not know a spare that was opening its store
+- [K1671](K1671-test-of-journals-needs-a-fast-drive.md): The test of journals in a small store needed a fast drive
+- [K1672](K1672-benchmark-ends-at-its-first-status.md): The benchmark ended if its first `status` timed out

@@ -20,6 +20,12 @@ def cluster(unstarted_cluster):
     return unstarted_cluster
 
 
+@pytest.fixture
+def stores_in_memory(monkeypatch):
+    """List it before the fixture of the cluster."""
+    monkeypatch.setenv("FENCEVOL_TEST_DIRECTORY", "/dev/shm")
+
+
 @pytest.fixture(scope="session")
 def session_cluster():
     with create_cluster() as cluster:

@@ -7,6 +7,7 @@ stores of 16 GiB.
 import json
 import os
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
@@ -78,16 +79,26 @@ def test_fault_table_reports_the_selected_faults(unstarted_cluster, fault_names)
     assert {name.partition(".")[0] for name in findings} == {"baseline", *fault_names.split(",")}
 
 
-@pytest.fixture
-def stores_in_memory(monkeypatch):
-    monkeypatch.setenv("FENCEVOL_TEST_DIRECTORY", "/dev/shm")
-
-
 def test_fault_table_reports_a_slow_target(stores_in_memory, unstarted_cluster):
     """K1021: the exclusion needs a peer that is ten times faster, which a busy drive is not."""
     assert unstarted_cluster.directory.is_relative_to("/dev/shm")
     findings = run_fault_table(unstarted_cluster, "target-slow")
     assert {name.partition(".")[0] for name in findings} == {"baseline", "target-slow"}
+
+
+def test_fleet_starts_although_its_first_status_times_out(unstarted_cluster):
+    """K1672."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=["lease_timeout=20s"])
+    for monitor in cluster.monitors:
+        monitor.pause_process()
+    timer = threading.Timer(3, lambda: [monitor.resume_process() for monitor in cluster.monitors])
+    timer.start()
+    options = "--disks 2 --working-set 1M --rate 100 --first-write-rate 0 --warmup 0 --duration 1"
+    try:
+        run_command(FENCEVOL_BENCH, "run", "fleet", "--dir", cluster.directory, *options.split())
+    finally:
+        timer.join()
 
 
 def test_fleet_migrations_take_over_from_a_connected_source(cluster):
