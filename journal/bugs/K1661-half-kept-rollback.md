@@ -7,4 +7,4 @@
 - **Fix.** An unneeded layer of an existing disk is truncated only with the evidence of I26, unless it is empty or has the same parent as the head. Nothing is merged into it meanwhile.
 - **Cost.** One heartbeat for such a rollback, and for an incremental import. In a degraded pair the discarded data keeps its space until the resync, except after a rollback to the snapshot below the head.
 - **Test.** `ResizeRollback.RollbackToAnOlderSnapshotIsKeptOrLost`.
-- **Not changed.** The layers of a deleted disk are freed at once, so that a full degraded store can be emptied. If `force` restores that disk, it can lack its newer blocks (K1228).
+- **Not changed.** The layers of a deleted disk are freed at once, so that a full degraded store can be emptied. If `force` restores that disk, it can lack its newer blocks (K1228). By the code, so can the range that a shrink has cut off.

@@ -613,6 +613,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1660](K1660-merge-exposes-the-grandparent.md): After `force`, a trimmed extent read as an older snapshot
 - [K1661](K1661-half-kept-rollback.md): After `force`, a rolled-back disk read as a snapshot that nobody had chosen
 - [K1652](K1652-backup-continued-a-wrong-copy.md): The guide's incremental backup continued a wrong copy
+- [K1270](K1270-merges-wait-for-a-resync.md): Deleted snapshots keep their layers while a target is out of sync (open)
 - [K1560](K1560-limits-of-the-space-rules.md): Two limits of the rules for space (open)
 - [K1670](K1670-force-of-a-spare-that-opens-its-store.md): `force` did not know a spare that was opening its store
 - [K1671](K1671-test-of-journals-needs-a-fast-drive.md): The test of journals in a small store needed a fast drive
