@@ -179,7 +179,7 @@ std::unique_ptr<Node> start_node(NodeRole role, const NodeContext& context) {
     return start_target_node(context);
   }
   outdate_former_registries(context.cluster, context.node);
-  return start_host_node(context, open_holder_markers, &region_functions);
+  return start_host_node(context, open_holder_markers, &region_functions, list_emulator_processes);
 }
 
 Status run_until_stopped(const ClusterConfig& cluster, NodeReference node,

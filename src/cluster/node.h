@@ -4,6 +4,7 @@
 #include <any>
 #include <memory>
 
+#include "runtime/emulator_scan.h"
 #include "runtime/file/region_reader.h"
 #include "runtime/loop/task.h"
 #include "runtime/marker_reader.h"
@@ -45,7 +46,8 @@ std::unique_ptr<Node> start_target_node(const NodeContext& context);
 std::unique_ptr<Node> start_spare_node(const NodeContext& context);
 std::unique_ptr<Node> start_host_node(const NodeContext& context,
                                       MarkerReader read_markers = nullptr,
-                                      RegionReader read_region = nullptr);
+                                      RegionReader read_region = nullptr,
+                                      EmulatorScanner scan_emulators = nullptr);
 
 // Write the initial state of a node of a new cluster (I3). They refuse to overwrite data.
 Task<Status> format_monitor_node(NodeContext context);

@@ -10,7 +10,8 @@ namespace {
 
 class HostNode final : public Node {
  public:
-  HostNode(const NodeContext& context, MarkerReader read_markers, RegionReader read_region)
+  HostNode(const NodeContext& context, MarkerReader read_markers, RegionReader read_region,
+           EmulatorScanner scan_emulators)
       : context_(context), pairs_(context, [this](PairIndex pair) {
           admin_.on_epoch_end(pair);
           transfers_.on_epoch_end(pair);
@@ -18,7 +19,7 @@ class HostNode final : public Node {
     context_.loop.set_poll_time(context_.node.settings.host.poll_time);
     const Status status =
         admin_.listen().and_then([this] { return transfers_.listen(); }).and_then([&] {
-          return pairs_.start_serving(read_markers, read_region);
+          return pairs_.start_serving(read_markers, read_region, scan_emulators);
         });
     if (!status) {
       context_.runtime.exit_with_error(status.error());
@@ -76,8 +77,8 @@ class HostNode final : public Node {
 }  // namespace
 
 std::unique_ptr<Node> start_host_node(const NodeContext& context, MarkerReader read_markers,
-                                      RegionReader read_region) {
-  return std::make_unique<HostNode>(context, read_markers, read_region);
+                                      RegionReader read_region, EmulatorScanner scan_emulators) {
+  return std::make_unique<HostNode>(context, read_markers, read_region, scan_emulators);
 }
 
 }  // namespace fencevol

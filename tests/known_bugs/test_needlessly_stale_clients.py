@@ -1,19 +1,13 @@
 """Clients become stale, or lose their disk, although they have lost no write."""
 
-import contextlib
 import shutil
-import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 
 from attachments import attach_export, get_states, get_token
-from clients import COMMAND_WRITE, REPLY_ACK, RawClient, connect_handle
+from clients import connect_handle
 from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
-from library import Disk
 from slow_clusters import LONG_TIMEOUTS
-
-COMMAND_DISCONNECT = 2
 
 
 @expect_bug("K1242")
@@ -56,33 +50,3 @@ def test_idle_attachment_resumes_after_a_crash_with_a_suspended_log(unstarted_cl
         states = get_states(host, get_token(exports[0]))
         report_bug_if("stale" in states.values(), "the attachment with only saved writes is stale")
         raise
-
-
-@expect_bug("K1601")
-def test_writer_of_a_shared_disk_reconnects_after_a_disconnect(unstarted_cluster):
-    """Each unlock polls every socket of the host. The idle connections prolong that scan."""
-    cluster = unstarted_cluster
-    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
-    host, locked_disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
-    disk = cluster.create_disk(is_shared=True)
-    export, is_finished = attach_export(host, disk), threading.Event()
-
-    def repeat_unlocks():
-        with Disk(host, locked_disk) as holder:
-            while not is_finished.is_set():
-                holder.release_lock(holder.acquire_lock(0, 1))
-
-    with contextlib.ExitStack() as stack:
-        for _ in range(500):
-            stack.enter_context(RawClient(host)).open_export(disk)
-        unlocks = stack.enter_context(ThreadPoolExecutor(1)).submit(repeat_unlocks)
-        stack.callback(is_finished.set)
-        for _ in range(5000):
-            with RawClient(host) as client:
-                reply_type, message = client.open_export(export)
-                report_bug_if(b"connection to the shared disk broke" in message, "it is stale")
-                assert reply_type == REPLY_ACK
-                client.send_request(COMMAND_WRITE, 0, BLOCK_SIZE, bytes(BLOCK_SIZE))
-                assert client.receive_error() == 0
-                client.send_request(COMMAND_DISCONNECT, 0, 0)
-    unlocks.result()

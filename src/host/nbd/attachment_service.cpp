@@ -202,29 +202,6 @@ Task<Result<AttachmentRoute>> AttachmentService::route_export(ExportName name) {
   co_return route;
 }
 
-// P7: after a restart of this host, an idle VM has no connection that would exclude another one.
-Status AttachmentService::admit_vm(const AttachmentKey& key, const ProcessIdentity& process) {
-  if (!has_attachment(key)) {
-    return {};  // It has just been detached, so its requests fail.
-  }
-  SavedToken& token = tokens_.at(key.token);
-  const std::optional<ProcessIdentity> previous = token.find_vm(key.disk_name);
-  if (previous == process) {
-    return {};
-  }
-  if (previous && context_.runtime.is_process_alive(*previous) &&
-      !context_.runtime.is_process_killed(*previous)) {
-    increment_counter<"attachment.second_vm_refused">();
-    return make_error(ErrorCode::busy,
-                      "token {} is in use: the VM with pid {} has opened disk '{}' with it, and "
-                      "still runs. Each client needs its own token from `fencevol attach`",
-                      format_client_token(key.token), previous->pid, key.disk_name);
-  }
-  token.set_vm(key.disk_name, process);
-  save_tokens();
-  return {};
-}
-
 Task<Result<AttachmentRoute>> AttachmentService::route_attachment(AttachmentKey key) {
   while (is_moving(key)) {
     co_await changes_.wait_for_change();

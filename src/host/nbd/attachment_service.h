@@ -4,6 +4,7 @@
 #include <set>
 
 #include "host/nbd/pair_router.h"
+#include "runtime/emulator_scan.h"
 
 namespace fencevol::nbd {
 
@@ -32,13 +33,20 @@ class AttachmentService {
   bool has_attachment(const AttachmentKey& key) const;
   // Requires that `name` has a client.
   Task<Result<AttachmentRoute>> route_export(ExportName name);
-  // For a VM that has opened a writable attachment. Fails while an earlier VM of it still runs.
-  Status admit_vm(const AttachmentKey& key, const ProcessIdentity& process);
   // The requests of one token run one at a time, except beside the detach of other disks. An attach
   // undoes itself once `is_cancelled` returns true; any other request that has started runs to its
   // end.
   void start_request(AttachmentRequest request, std::function<bool()> is_cancelled,
                      Callback<AttachmentReply> done);
+
+  // These three are in attachment_vms.cpp. A qemu-storage-daemon counts as a VM.
+  // For a process that has opened a writable attachment. Fails while another VM of it still runs.
+  Status admit_client(const AttachmentKey& key, const ProcessIdentity& process,
+                      std::span<const std::string> arguments);
+  // `process` has sent NBD_CMD_DISC, so it no longer relies on the disk's content.
+  void record_disconnect(const AttachmentKey& key, const ProcessIdentity& process);
+  // Call it after load_tokens(). Release 0.3.0 records no VM.
+  void find_unrecorded_vms(EmulatorScanner scan_emulators);
 
   // Call it when a pair's epoch has ended. A token with several disks is then suspended until each
   // of them has resumed, or else all of them are stale.
@@ -93,6 +101,9 @@ class AttachmentService {
   // unless it is stale.
   Task<Result<AttachmentRoute>> route_attachment(AttachmentKey key);
   Task<Status> wait_for_attachment(AttachmentRoute& route);
+
+  std::optional<ProcessIdentity> find_running_process(
+      std::span<const ProcessIdentity> processes) const;
 
   // In token_resumption.cpp.
   void suspend_token(ClientToken token);

@@ -149,7 +149,16 @@ void ClientConnection::abandon_shutdown() {
 }
 
 size_t ClientConnection::on_data(ByteView data) {
-  return consume_input(data);
+  if (!is_awaiting_disconnect_) {
+    return consume_input(data);
+  }
+  if (data.size() >= sizeof(RequestHeader)) {
+    const auto header = load_structure<RequestHeader>(data);
+    has_unstarted_disconnect_ =
+        header.magic == request_magic && header.command == command_disconnect;
+    abort_connection();
+  }
+  return 0;
 }
 
 void ClientConnection::on_close(const Error& /*error*/) {
@@ -281,7 +290,7 @@ void ClientConnection::report_reconnect() {
 
 bool ClientConnection::is_accepting_input() const {
   return handshake_ ? state_ == State::serving && handshake_->is_accepting_input()
-                    : transmission_->is_accepting_input();
+                    : is_awaiting_disconnect_ || transmission_->is_accepting_input();
 }
 
 void ClientConnection::make_progress() {
@@ -331,7 +340,7 @@ void ClientConnection::update_close_timeout(bool is_waiting_for_client) {
 
 void ClientConnection::continue_close() {
   const bool is_busy = handshake_ ? handshake_->is_running_option() : !transmission_->is_idle();
-  if (is_busy || is_paused_ || !close_task_.is_empty()) {
+  if (is_busy || is_paused_ || is_awaiting_disconnect_ || !close_task_.is_empty()) {
     return;
   }
   // Whether the client may resume depends on whether it gets these replies.
@@ -356,8 +365,13 @@ Task<> ClientConnection::close_disk() {
   end_held_locks();
   const uint64_t disk_id = session_->get_handle()->get_info().id;
   const bool is_clean_stop = state_ == State::closing_for_clean_stop;
+  const bool has_disconnected =
+      transmission_ && (transmission_->has_received_disconnect() || has_unstarted_disconnect_);
+  if (has_disconnected && session_->has_attachment()) {
+    server_.attachments.record_disconnect(session_->get_attachment_key(), session_->get_client());
+  }
   // The library never reconnects, so it repeats no request.
-  if (transmission_ && !is_clean_stop && !transmission_->has_received_disconnect() &&
+  if (transmission_ && !is_clean_stop && !has_disconnected &&
       !transmission_->has_application_commands()) {
     session_->mark_connection_broken();
   }
@@ -401,6 +415,7 @@ Task<> ClientConnection::wait_for_exiting_holders() {
 }
 
 void ClientConnection::abort_connection() {
+  is_awaiting_disconnect_ = false;
   socket_.close_stream();
   start_close();
   if (transmission_) {
@@ -438,11 +453,27 @@ bool ClientConnection::check_client_closed() {
       return false;
     }
     has_timed_out_ = true;  // As in close_if_client_exited().
+  } else if (try_await_disconnect()) {
+    return true;
   } else if (!try_start_step(server_.loop.get_time())) {
     socket_.retire_stream();  // One scan can find thousands of closed clients.
   }
   increment_counter<"nbd.closed_client_found_by_probe">();
   abort_connection();
+  return true;
+}
+
+// The close can be visible before the NBD_CMD_DISC that precedes it. An attachment's state depends
+// on that request, so its stream stays open for one more header, which starts no request.
+bool ClientConnection::try_await_disconnect() {
+  if (state_ != State::serving || !transmission_ || session_->get_attachment() == nullptr ||
+      !transmission_->is_idle() || transmission_->has_application_commands()) {
+    return false;
+  }
+  increment_counter<"nbd.closed_client_found_by_probe">();
+  is_awaiting_disconnect_ = true;
+  start_close();
+  transmission_->abort_requests();
   return true;
 }
 

@@ -183,6 +183,7 @@ class ClientConnection final : private StreamHandler,
   void abort_connection();
   void on_timeout();
   bool check_client_closed();
+  bool try_await_disconnect();
 
   ServerState& server_;
   PairServer* pair_;              // That of `session_`. Pair 0 until an option names a disk.
@@ -202,6 +203,9 @@ class ClientConnection final : private StreamHandler,
   bool is_paused_ = false;
   bool was_closed_during_move_ = false;
   bool is_suspended_by_fence_ = false;
+  // The client has closed the socket, and the next header decides `has_unstarted_disconnect_`.
+  bool is_awaiting_disconnect_ = false;
+  bool has_unstarted_disconnect_ = false;
   bool has_timed_out_ = false;  // The host, not the client, has closed the socket.
   // The rest of Limits::close_timeout, as of the time when `timeout_timer_` was last started.
   Duration remaining_close_time_;

@@ -509,9 +509,9 @@ Task<Status> Handshake::open_disk(DiskManager& disks) {
     const AttachmentKey key{*option_->token, name};
     Status status = co_await session_.open_attachment(option_->pair->get_attachments(), key,
                                                       option_->min_start_time);
-    if (status && classify_client(session_.get_arguments()).is_vm &&
-        session_.get_attachment()->get_position().state != AttachmentState::read_only) {
-      if (status = attachments_.admit_vm(key, session_.get_client()); !status) {
+    if (status && session_.get_attachment()->get_position().state != AttachmentState::read_only) {
+      status = attachments_.admit_client(key, session_.get_client(), session_.get_arguments());
+      if (!status) {
         co_await session_.close_disk(CloseReason::disconnect);
       }
     }

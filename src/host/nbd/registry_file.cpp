@@ -138,7 +138,7 @@ std::string get_ending_mark(const std::string& disk_name) {
   return get_mark_prefix(disk_name) + 'E';
 }
 
-// An encoded ProcessIdentity follows it.
+// An encoded vector of ProcessIdentity follows it.
 std::string get_vm_mark_prefix(const std::string& disk_name) {
   return get_mark_prefix(disk_name) + 'V';
 }
@@ -159,20 +159,22 @@ bool SavedToken::is_disk_ending(const std::string& disk_name) const {
   return is_ending() || std::ranges::count(detached_disk_names, get_ending_mark(disk_name)) != 0;
 }
 
-std::optional<ProcessIdentity> SavedToken::find_vm(const std::string& disk_name) const {
+std::optional<std::vector<ProcessIdentity>> SavedToken::find_vms(
+    const std::string& disk_name) const {
   const std::string prefix = get_vm_mark_prefix(disk_name);
   for (const std::string& entry : detached_disk_names) {
     if (entry.starts_with(prefix)) {
       const Bytes bytes(entry.begin() + std::ssize(prefix), entry.end());
-      return decode<ProcessIdentity>(bytes);
+      return decode<std::vector<ProcessIdentity>>(bytes);
     }
   }
   return std::nullopt;
 }
 
-void SavedToken::set_vm(const std::string& disk_name, const ProcessIdentity& process) {
+void SavedToken::set_vms(const std::string& disk_name,
+                         const std::vector<ProcessIdentity>& processes) {
   const std::string prefix = get_vm_mark_prefix(disk_name);
-  const Bytes bytes = encode(process);
+  const Bytes bytes = encode(processes);
   remove_marks(detached_disk_names, prefix);
   detached_disk_names.push_back(prefix + std::string(bytes.begin(), bytes.end()));
 }

@@ -72,10 +72,11 @@ struct SavedToken {
   void mark_disk_ending(const std::string& disk_name);
   // Also true if the token is ending.
   bool is_disk_ending(const std::string& disk_name) const;
-  // The last VM that has opened the disk's attachment.
-  std::optional<ProcessIdentity> find_vm(const std::string& disk_name) const;
-  void set_vm(const std::string& disk_name, const ProcessIdentity& process);
-  // Undoes mark_disk_ending() and set_vm().
+  // The VM that has opened the disk's attachment, or the VMs whose command lines name it. The list
+  // is empty after that VM's NBD_CMD_DISC, and absent if no VM was recorded.
+  std::optional<std::vector<ProcessIdentity>> find_vms(const std::string& disk_name) const;
+  void set_vms(const std::string& disk_name, const std::vector<ProcessIdentity>& processes);
+  // Undoes mark_disk_ending() and set_vms().
   void remove_disk_marks(const std::string& disk_name);
 
   std::string alias;

@@ -15,7 +15,8 @@ constexpr Duration holder_exit_poll_interval = 5ms;
 Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
                                                      const Limits& limits,
                                                      MarkerReader read_markers,
-                                                     RegionReader read_region) {
+                                                     RegionReader read_region,
+                                                     EmulatorScanner scan_emulators) {
   std::unique_ptr<Server> server(new Server(context, limits));
   server->read_region_ = read_region;
   auto listener = context.loop.listen_local(
@@ -39,6 +40,9 @@ Result<std::unique_ptr<Server>> Server::start_server(const NodeContext& context,
   // Owning the socket shows that no other process of this host still uses the registry.
   if (const Status status = server->state_.attachments.load_tokens(); !status) {
     return forward_error(status);
+  }
+  if (scan_emulators != nullptr) {
+    server->state_.attachments.find_unrecorded_vms(scan_emulators);
   }
   return server->add_pair(context).map([&](PairServer*) {
     server->state_.attachments.suspend_tokens();

@@ -19,7 +19,8 @@ class Server final : private PairObserver {
   static Result<std::unique_ptr<Server>> start_server(const NodeContext& context,
                                                       const Limits& limits = {},
                                                       MarkerReader read_markers = nullptr,
-                                                      RegionReader read_region = nullptr);
+                                                      RegionReader read_region = nullptr,
+                                                      EmulatorScanner scan_emulators = nullptr);
 
   // Adds the next pair, whose context is `context`.
   Result<PairServer*> add_pair(const NodeContext& context);

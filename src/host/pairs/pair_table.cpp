@@ -40,8 +40,10 @@ PairTable::PairTable(const NodeContext& context, Callback<PairIndex> on_epoch_en
                    [this] { return get_lookup_scope(); }),
       maintenance_timer_(context.loop.create_timer([this] { run_maintenance(); })) {}
 
-Status PairTable::start_serving(MarkerReader read_markers, RegionReader read_region) {
-  auto server = nbd::Server::start_server(add_pair_context(), {}, read_markers, read_region);
+Status PairTable::start_serving(MarkerReader read_markers, RegionReader read_region,
+                                EmulatorScanner scan_emulators) {
+  auto server =
+      nbd::Server::start_server(add_pair_context(), {}, read_markers, read_region, scan_emulators);
   if (!server) {
     return forward_error(server);
   }

@@ -20,7 +20,8 @@ class PairTable final : private PairClient::Delegate {
   // `on_epoch_end` is that of PairClient::Delegate.
   PairTable(const NodeContext& context, Callback<PairIndex> on_epoch_end);
 
-  Status start_serving(MarkerReader read_markers, RegionReader read_region);
+  Status start_serving(MarkerReader read_markers, RegionReader read_region,
+                       EmulatorScanner scan_emulators);
   // Closes the NBD connections, and leaves each pair as soon as nothing uses it.
   Task<Status> shut_down();
   // As Node::prolong_shutdown().
