@@ -12,6 +12,14 @@
 
 namespace fencevol {
 
+// The host also sends this, because a link or a bind mount can put the socket in another directory.
+struct MarkerDirectoryId {
+  bool operator==(const MarkerDirectoryId&) const = default;
+
+  uint64_t device = 0;
+  uint64_t inode = 0;
+};
+
 inline uint64_t hash_marker_key(const std::string& key) {
   uint64_t hash = 0xcbf29ce484222325;  // FNV-1a
   for (const char byte : key) {

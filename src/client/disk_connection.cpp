@@ -57,7 +57,7 @@ DiskConnection::DiskConnection(const std::string& socket_path, const std::string
     : socket_(socket_path, deadline),
       handshake_(run_handshake(socket_, disk_name, deadline)),
       marker_(socket_path, parse_export_name(disk_name).value_or(ExportName{}).disk_name,
-              handshake_.marker_offset) {}
+              handshake_.marker) {}
 
 DiskConnection::~DiskConnection() {
   if (watch_thread_.joinable()) {

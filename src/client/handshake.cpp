@@ -26,9 +26,9 @@ class ClientHandshake {
     send_bytes({get_wire_bytes(nbd::client_flags)});
   }
 
-  // Promises are absolute times, so both processes must read the same clock. Returns the offset of
-  // the holder's marker.
-  std::optional<uint64_t> enable_application_commands() {
+  // Promises are absolute times, so both processes must read the same clock. Returns the location
+  // of the holder's marker.
+  MarkerLocation enable_application_commands() {
     run_option(nbd::option_structured_reply, {}, 0);
     const TimePoint start_time = read_clock();
     const Bytes reply = run_option(nbd::option_applications,
@@ -40,10 +40,15 @@ class ClientHandshake {
       throw Failure(FENCEVOL_ERROR_PROTOCOL,
                     "the host's CLOCK_BOOTTIME differs; run the client in its time namespace");
     }
-    if (fields.empty()) {
-      return std::nullopt;
+    MarkerLocation location;
+    if (!fields.empty()) {
+      location.offset = consume_structure<nbd::Big64>(fields).value();
     }
-    return consume_structure<nbd::Big64>(fields).value();
+    if (!fields.empty()) {
+      location.directory = {.device = consume_structure<nbd::Big64>(fields).value(),
+                            .inode = consume_structure<nbd::Big64>(fields).value()};
+    }
+    return location;
   }
 
   uint64_t open_disk(const std::string& name) {
@@ -131,8 +136,8 @@ HandshakeResult run_handshake(Socket& socket, const std::string& disk_name, Time
   }
   ClientHandshake handshake(socket, deadline);
   handshake.exchange_greeting();
-  const std::optional<uint64_t> marker_offset = handshake.enable_application_commands();
-  return {handshake.open_disk(disk_name), marker_offset};
+  const MarkerLocation marker = handshake.enable_application_commands();
+  return {handshake.open_disk(disk_name), marker};
 }
 
 Bytes run_command_option(Socket& socket, uint32_t option, ByteView data, TimePoint deadline) {

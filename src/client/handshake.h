@@ -2,13 +2,14 @@
 
 #include <optional>
 
+#include "client/marker_publisher.h"
 #include "client/socket.h"
 
 namespace fencevol::client {
 
 struct HandshakeResult {
   uint64_t disk_size = 0;
-  std::optional<uint64_t> marker_offset;  // A host of an earlier release sends none.
+  MarkerLocation marker;
 };
 
 HandshakeResult run_handshake(Socket& socket, const std::string& disk_name, TimePoint deadline);

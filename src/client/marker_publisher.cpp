@@ -1,12 +1,12 @@
 #include "client/marker_publisher.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <filesystem>
 #include <thread>
 
-#include "base/holder_marker.h"
 #include "base/process_tag.h"
 #include "client/failure.h"
 
@@ -43,17 +43,21 @@ uint64_t update_holder_tag(int difference) {
 }  // namespace
 
 MarkerPublisher::MarkerPublisher(const std::string& socket_path, std::string disk_name,
-                                 std::optional<uint64_t> offset)
+                                 const MarkerLocation& location)
     : disk_name_(std::move(disk_name)) {
-  if (!offset) {
+  if (!location.offset) {
     return;
   }
-  offset_ = static_cast<off_t>(*offset);
+  offset_ = static_cast<off_t>(*location.offset);
   const std::filesystem::path path = std::filesystem::canonical(socket_path, directory_error_);
   if (!directory_error_) {
     directory_descriptor_ = ::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     directory_error_.assign(directory_descriptor_ < 0 ? errno : 0, std::generic_category());
   }
+  struct stat status {};
+  is_foreign_directory_ = location.directory &&
+                          (::fstat(directory_descriptor_, &status) != 0 ||
+                           *location.directory != MarkerDirectoryId{status.st_dev, status.st_ino});
 }
 
 void MarkerPublisher::check_directory() const {
@@ -62,6 +66,12 @@ void MarkerPublisher::check_directory() const {
                   "a lock needs read access to the directory of the host's socket, which could not "
                   "be opened: " +
                       directory_error_.message());
+  }
+  if (is_foreign_directory_) {
+    throw Failure(
+        FENCEVOL_ERROR_SYSTEM,
+        "a lock needs the directory of the host's socket, but the socket path is in another "
+        "one; mount that directory instead of the socket file, and use no hard link or proxy");
   }
 }
 

@@ -9,18 +9,27 @@
 #include <string>
 #include <system_error>
 
+#include "base/holder_marker.h"
+
 namespace fencevol::client {
 
-// It sets no marker without an `offset`.
+// Hosts of earlier releases omit one or both.
+struct MarkerLocation {
+  std::optional<uint64_t> offset;
+  std::optional<MarkerDirectoryId> directory;
+};
+
+// It sets no marker without an offset.
 class MarkerPublisher {
  public:
   MarkerPublisher(const std::string& socket_path, std::string disk_name,
-                  std::optional<uint64_t> offset);
+                  const MarkerLocation& location);
   MarkerPublisher(const MarkerPublisher&) = delete;
   MarkerPublisher& operator=(const MarkerPublisher&) = delete;
   ~MarkerPublisher();
 
-  // Throws a Failure if the socket's directory could not be opened. Call it before a lock request.
+  // Throws a Failure if the socket's directory could not be opened, or is not the host's. Call it
+  // before a lock request.
   void check_directory() const;
   // A marker without a lock means a loss, so call the first after the grant, and the second before
   // the unlock request.
@@ -34,6 +43,7 @@ class MarkerPublisher {
   const std::string disk_name_;
   int directory_descriptor_ = -1;
   std::error_code directory_error_;
+  bool is_foreign_directory_ = false;
   off_t offset_ = 0;
   off_t disk_offset_ = 0;
   pid_t holder_pid_ = 0;  // 0 without markers.

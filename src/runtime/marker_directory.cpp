@@ -19,6 +19,12 @@ class MarkerDirectory final : public HolderMarkers {
         path_(std::move(path)),
         directory_(std::move(directory)) {}
 
+  MarkerDirectoryId get_directory_id() const override {
+    struct stat status {};  // After a failure it matches no directory, so no lock is requested.
+    ::fstat(directory_.get(), &status);
+    return {status.st_dev, status.st_ino};
+  }
+
   Status check_permissions() const override {
     mode_t required_mode = S_IROTH;
     for (std::filesystem::path path = path_;; path = path.parent_path()) {

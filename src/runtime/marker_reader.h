@@ -23,6 +23,7 @@ class HolderMarkers {
  public:
   virtual ~HolderMarkers() = default;
 
+  virtual MarkerDirectoryId get_directory_id() const = 0;
   // Fails if a user who cannot use the socket could set or hide a marker.
   virtual Status check_permissions() const = 0;
   // Also true if that is unknown.

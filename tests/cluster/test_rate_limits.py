@@ -7,6 +7,7 @@ import pytest
 
 from clients import open_disk, read_range
 from harness import KIB, MIB, wait_until
+from library import Disk
 from test_returned_space import LONG_TIMEOUTS
 from test_single_writer import get_disk_info
 
@@ -141,3 +142,15 @@ def test_debt_outlasts_the_idle_timeout_of_a_pair(unstarted_cluster):
         assert not any(is_answered(handle, cookie) for _ in range(10))
         cluster.run_cli("disk", "set", "vm", "--bandwidth-limit", 0)
         wait_until(lambda: is_answered(handle, cookie), "the read is admitted")
+
+
+def test_atomic_operations_count_as_writes(shared_cluster):
+    """K1645."""
+    disk = shared_cluster.create_disk(is_shared=True)
+    shared_cluster.run_cli("disk", "set", disk, "--iops-limit", 10)
+    with Disk(shared_cluster.hosts[0], disk) as handle:
+        start_time = time.monotonic()
+        for index in range(6):
+            assert handle.compare_and_write(index, b"\0", b"\1")
+            assert not handle.assign_bit(64 + index, True)
+        assert time.monotonic() - start_time > 0.9

@@ -1,10 +1,14 @@
 """A host cannot tell which requests of other connections a lock protects."""
 
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from harness import wait_until
-from known_bug import expect_bug, report_bug_if
+from clients import COMMAND_WRITE, REPLY_ACK, RawClient
+from harness import DEFAULT_TIMEOUT, FENCEVOL, wait_until
+from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
 from library import Disk
+from slow_clusters import LONG_TIMEOUTS, MAX_ATTEMPT_COUNT
 from test_locks_over_disks import start_writer
 from test_lost_locks import run_orphan_across_restart
 
@@ -40,3 +44,43 @@ def test_orphan_does_not_write_after_the_former_holder_has_closed(unstarted_clus
         unstarted_cluster, is_orphan_at_open=True, is_same_disk=False, is_closed=True
     )
     report_bug_if(is_replaced, "the orphan's write has landed")
+
+
+@expect_bug("K1643")
+def test_write_to_another_pair_succeeds_after_the_close_of_a_holder(unstarted_cluster):
+    """The paused host finds the close and the later write at once."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(pair_count=2, host_count=1, store_size="128M", settings=LONG_TIMEOUTS)
+    for pair, disk in enumerate(["locks", "data"]):
+        cluster.run_cli("disk", "create", disk, "--size", "8M", "--shared", "--pair", pair)
+    host = cluster.hosts[0]
+    with RawClient(host) as client, Disk(host, "locks") as holder:
+        assert client.open_export("data")[0] == REPLY_ACK
+        holder.acquire_lock(0, 1)
+        host.pause_process()
+        try:
+            holder.close_handle()
+            client.send_request(COMMAND_WRITE, 0, 512, bytes(512))
+        finally:
+            host.resume_process()
+        report_bug_if(client.receive_error(), "the write after the close has failed")
+
+
+@expect_bug("K1644")
+def test_unlock_does_not_wait_for_the_payload_of_an_unrelated_client(unstarted_cluster):
+    """A stall of this process for 2 s fails its write, so there are several attempts."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(host_count=1, settings=LONG_TIMEOUTS)
+    host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
+    command = [FENCEVOL, "lock", "--socket", host.socket_path, disk, "--", "true"]
+    for _ in range(MAX_ATTEMPT_COUNT):
+        with RawClient(host) as client:
+            assert client.open_export(disk)[0] == REPLY_ACK
+            client.send_request(COMMAND_WRITE, 0, BLOCK_SIZE)
+            holder, deadline = subprocess.Popen(command), time.monotonic() + 5
+            while holder.poll() is None and time.monotonic() < deadline:
+                client.socket.sendall(b"\0")
+                time.sleep(0.1)
+            is_blocked = holder.poll() is None
+        holder.wait(DEFAULT_TIMEOUT)
+        report_bug_if(is_blocked, "the unlock waited for the payload of an unrelated client")

@@ -60,7 +60,7 @@ void ClientConnection::bind_pair(const PairReference& pair) {
 
 // P7: an unanswered write may be lost, because the client cannot rely on it.
 std::string_view ClientConnection::find_resumption_obstacle(const LockHolders& holders) const {
-  if (is_under_lock(holders)) {
+  if (is_under_lock(holders) || may_repeat_protected_write()) {
     return "its client ran under an application lock";
   }
   const bool has_lost_write = transmission_ && transmission_->has_unflushed_modification() &&
@@ -128,6 +128,10 @@ void ClientConnection::shut_down() {
 void ClientConnection::close_if_attached(const AttachmentKey& key) {
   if (transmission_ && session_->get_attachment() != nullptr &&
       session_->get_attachment_key() == key) {
+    if (is_serving() && may_repeat_protected_write()) {
+      pair_->get_attachments().revoke_attachment(
+          key, "it was disconnected with an unanswered write from under an application lock");
+    }
     start_close();
   }
 }

@@ -151,12 +151,15 @@ class ClientConnection final : private StreamHandler,
            server_.attachments.is_suspended(session_->get_attachment_key().token);
   }
   uint64_t get_marker_offset() const override;
+  std::optional<MarkerDirectoryId> get_marker_directory() const override;
   void log_client_error(const Error& error) override;
 
   void create_session();
   bool is_under_lock(const LockHolders& holders) const {
     return lineage_.find_holder(holders) != nullptr;
   }
+  // Whether a reconnect could repeat a write that was sent under a lock that has ended.
+  bool may_repeat_protected_write() const;
   // A crash takes all locks, so an attachment whose client may run under one must not resume.
   void record_lock_use();
   // For the locks that end without an unlock.

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "base/holder_marker.h"
 #include "base/time.h"
 #include "protocol/export_name.h"
 
@@ -51,6 +52,7 @@ class ConnectionControl {
   virtual bool is_token_suspended() const = 0;
   // As compute_marker_offset(), for the client.
   virtual uint64_t get_marker_offset() const { return 0; }
+  virtual std::optional<MarkerDirectoryId> get_marker_directory() const { return std::nullopt; }
   // Logs, at a limited rate, an error that was caused by the client or returned to it.
   virtual void log_client_error(const Error& error) = 0;
 

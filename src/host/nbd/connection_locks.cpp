@@ -36,9 +36,15 @@ void ClientConnection::record_lock_use() {
   }
 }
 
+bool ClientConnection::may_repeat_protected_write() const {
+  return transmission_ && (transmission_->has_unanswered_protected_write() ||
+                           (!check_own_lost_locks() && socket_.has_unread_input()));
+}
+
 void ClientConnection::forbid_resume_if_under_lock(const LockHolders& holders) {
   const DiskHandle* disk = session_->get_handle();
-  if (disk == nullptr || !transmission_ || !is_under_lock(holders)) {
+  if (disk == nullptr || !transmission_ ||
+      !(is_under_lock(holders) || may_repeat_protected_write())) {
     return;
   }
   increment_counter<"nbd.stale_after_lost_lock">();
@@ -78,6 +84,12 @@ Status ClientConnection::check_own_lost_locks() const {
 }
 
 Status ClientConnection::prepare_lock_request() {
+  // The proxy's close would release the lock before its holder knows of it.
+  if (is_known_proxy(session_->get_arguments())) {
+    return make_error(ErrorCode::unauthenticated,
+                      "process {} is a proxy, and a lock needs a direct connection to the host",
+                      client_pid_);
+  }
   server_.lost_locks.update_holders();
   Status status = check_own_lost_locks();
   const HolderMarkers* markers = server_.lost_locks.get_markers();
@@ -194,6 +206,11 @@ void ClientConnection::on_lock_token_revoked() {
 
 uint64_t ClientConnection::get_marker_offset() const {
   return client_pid_ == 0 ? 0 : compute_marker_offset(server_.socket_path, session_->get_client());
+}
+
+std::optional<MarkerDirectoryId> ClientConnection::get_marker_directory() const {
+  const HolderMarkers* markers = server_.lost_locks.get_markers();
+  return markers == nullptr ? std::nullopt : std::optional(markers->get_directory_id());
 }
 
 }  // namespace fencevol::nbd

@@ -320,8 +320,15 @@ void Handshake::enable_application_commands() {
                             application_protocol_version)});
   } else {
     has_application_commands_ = true;
-    send_reply(reply_host_time, get_wire_bytes(Big64(loop_.get_time().time_since_epoch().count())),
-               get_wire_bytes(Big64(control_.get_marker_offset())));
+    const std::array<Big64, 2> fields{Big64(loop_.get_time().time_since_epoch().count()),
+                                      Big64(control_.get_marker_offset())};
+    if (const std::optional<MarkerDirectoryId> directory = control_.get_marker_directory()) {
+      const std::array<Big64, 2> directory_fields{Big64(directory->device),
+                                                  Big64(directory->inode)};
+      send_reply(reply_host_time, get_wire_bytes(fields), get_wire_bytes(directory_fields));
+    } else {
+      send_reply(reply_host_time, get_wire_bytes(fields));
+    }
     send_reply(reply_ack);
   }
 }

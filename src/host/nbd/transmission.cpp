@@ -49,6 +49,11 @@ bool modifies_disk(uint16_t command) {
   return command == command_write || command == command_trim || command == command_write_zeroes;
 }
 
+bool is_atomic_command(uint16_t command) {
+  return command == command_compare_and_write || command == command_set_bit ||
+         command == command_clear_bit;
+}
+
 }  // namespace
 
 Transmission::Transmission(EventLoop& loop, ConnectionControl& control, ClientSocket& socket,
@@ -141,6 +146,10 @@ void Transmission::cancel_abandoned_zeroing() {
 
 void Transmission::on_output_sent() {
   has_queued_modification_reply_ &= socket_.get_held_bytes() != 0;
+  if (rejected_input_end_ != 0 && consumed_size_ >= rejected_input_end_ &&
+      !has_queued_modification_reply_ && !has_running_modification(rejected_input_end_)) {
+    rejected_input_end_ = 0;  // All errors are sent.
+  }
   if (!deferred_queries_.empty()) {
     control_.schedule_progress();
   }
@@ -226,6 +235,14 @@ bool Transmission::has_unanswered_modification() const {
   return (has_queued_modification_reply_ &&
           (socket_.has_queued_output() || socket_.get_held_bytes() != 0)) ||
          has_running_modification() || has_unrelayed_reply();
+}
+
+// Unread input counts whatever its commands are.
+bool Transmission::has_unanswered_protected_write() const {
+  const uint64_t input_end = std::max(protected_input_end_, rejected_input_end_);
+  return (consumed_size_ < input_end && socket_.has_unread_input()) ||
+         has_running_modification(input_end) ||
+         (rejected_input_end_ != 0 && has_queued_modification_reply_);
 }
 
 bool Transmission::has_unrelayed_reply() const {
@@ -407,6 +424,12 @@ bool Transmission::start_application_request(const RequestHeader& header, ByteVi
   }
   if (input.size() < sizeof(header) + length) {
     return false;
+  }
+  is_throttled_ =
+      is_atomic_command(header.command) && disk_ != nullptr &&
+      !disk_->try_admit_request(header.command == command_compare_and_write ? length / 2 : 1);
+  if (is_throttled_) {
+    return block_input();
   }
   const uint64_t input_position = consumed_size_ - input.size();
   applications_->start_request(header, input.subspan(sizeof(header), length), input_position,

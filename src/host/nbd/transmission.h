@@ -92,6 +92,8 @@ class Transmission {
   void protect_sent_writes() { protected_input_end_ = find_input_end(); }
   // Fails those of them that have not started.
   void reject_sent_writes(Error error) { reject_writes(find_input_end(), std::move(error)); }
+  // Whether one of either kind lacks its reply. After a reconnect, the client would repeat it.
+  bool has_unanswered_protected_write() const;
 
   // For a move. While it is paused no further request starts, but the current one continues.
   void set_paused(bool is_paused) {
