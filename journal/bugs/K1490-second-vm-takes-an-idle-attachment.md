@@ -6,5 +6,5 @@
 - **Fix.** The token file records the last VM process of each writable attachment. Another VM is refused while that process runs. The record is a mark that release 0.3.0 ignores, as for [K1451](K1451-interrupted-detach.md).
 - **Rejected.** A refusal of foreign aliases in the hook. It misses hot-plugs, and two command lines without libvirt.
 - **Cost.** One write of the token file at a VM's first open of each attachment. To pass a disk from a running VM to another, detach and attach it.
-- **Not covered.** VMs behind a proxy or block server (K1215), tools such as `qemu-io` that are given a running VM's token, and a VM that has not connected since the upgrade from 0.3.0.
+- **Not covered.** VMs behind a proxy or block server (K1215), and, until [K1590](K1590-upgrade-leaves-no-vm-record.md), tools such as `qemu-io` and a VM that has not connected since the upgrade from 0.3.0.
 - **Test.** `test_idle_vm_keeps_its_attachment_after_a_restart_of_its_host`. In one manual run, a VM and a reader continued through a clean and a killed restart into release 0.3.0 and back.

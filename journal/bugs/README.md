@@ -601,12 +601,18 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1533](K1533-concurrent-transfers-exceeded-the-host-memory.md): Concurrent exports and imports exceeded the host's memory
 - [K1570](K1570-reformatted-monitors-hide-a-pair.md): After another `format` of the monitors, a pair that was down counted as empty
 - [K1571](K1571-busy-reader-prevents-a-move.md): A disk could not move beside a busy reader
-- [K1590](K1590-upgrade-leaves-no-vm-record.md): After the upgrade from 0.3.0, a second VM takes an idle VM's attachment (open)
+- [K1590](K1590-upgrade-leaves-no-vm-record.md): A second client takes an idle VM's attachment (partly fixed)
 - [K1591](K1591-late-release-detaches-the-next-domain.md): The late release of a failed start detached the next domain of that name
 - [K1580](K1580-cinder-deletes-the-destination-of-a-running-swap.md): Cinder could delete the destination of a running swap
 - [K1592](K1592-rotated-log-yields-an-earlier-reason.md): A rotated domain log yields the reason of an earlier run
 - [K1600](K1600-disconnect-cut-off-deferred-reads.md): `DISC` cut off the reads that it had passed
-- [K1601](K1601-close-is-found-before-its-disconnect.md): A close is found before its `DISC`, and a shared attachment becomes stale (open)
+- [K1601](K1601-close-is-found-before-its-disconnect.md): A close is found before its `DISC`, and a shared attachment becomes stale
+- [K1640](K1640-marker-in-another-directory.md): A holder behind a linked socket had no marker
+- [K1641](K1641-reconnect-repeats-a-rejected-write.md): A reconnect repeated a write that an unlock had rejected
+- [K1642](K1642-proxy-releases-a-lock-early.md): The end of a proxy released a lock before its promise had ended
+- [K1643](K1643-closed-lock-fails-a-write.md): After the close of a holder's handle, a write to another pair fails (open)
+- [K1644](K1644-slow-payload-delays-an-unlock.md): The slow payload of an unrelated client delays an unlock (open)
+- [K1645](K1645-atomics-ignore-rate-limits.md): Atomic operations ignored the rate limits
 - [K1602](K1602-token-was-saved-before-its-record.md): A crash directly after an attach made the attachment stale
 - [K1620](K1620-template-deletion-fences-a-paused-host.md): The deletion of a template fences the paused host of its last clone
 - [K1690](K1690-merging-host-kept-the-data-locks.md): A clone waited for the host that had merged its template
