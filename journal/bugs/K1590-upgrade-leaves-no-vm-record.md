@@ -7,10 +7,11 @@
 - **Fixed for starts by libvirt.** The hook refuses an export whose alias is another running domain's.
 - **Fixed for tools.** The recorded VM now excludes every other process, and a `qemu-storage-daemon` is recorded too. Its `DISC` ends the record, so a tool can still use the token after an unplug.
 - **Fixed for the upgrade.** The belief that nothing identifies the original was wrong: its command line has the export name. A starting host looks in `/proc` for the VM of each attachment that has no running one on record.
-  An alias counts only beside this host's socket path, and in a process that is younger than the token. If several VMs name one attachment, the first that connects keeps it, so the guess fails no VM that names it.
+  A name counts only beside this host's exact socket path, and an alias only in a process that is younger than the token. If several VMs name one attachment, the first that connects keeps it, so the guess fails no VM that names it.
+- **Wrong guess.** A token is unique, so the first version ignored its socket path. That refused the proxy of a relayed VM, which `test_migration_from_socat_continues_across_reconnects` showed.
 - **Cost.** One more write of the token file at a VM's `DISC`. One scan of `/proc` at a start with such attachments, which waits at most 2 s for blocked command lines.
   A VM that unplugs a disk while it is disconnected keeps the attachment until a detach.
-- **Open** for an original that hot-plugged the disk under release 0.3.0, and for clients that the host does not know as a VM. These options were rejected by argument:
+- **Open** for an original that hot-plugged the disk or used another path of the socket under release 0.3.0, and for clients that the host does not know as a VM. These options were rejected by argument:
 
 | Option | Objection |
 |---|---|

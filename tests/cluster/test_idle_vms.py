@@ -1,5 +1,6 @@
 """An attachment admits no second client while its VM runs, even if that has no connection."""
 
+import json
 import signal
 
 import pytest
@@ -110,3 +111,20 @@ def test_upgrade_admits_each_vm_whose_command_line_names_the_attachment(cluster)
         with Vm(host, export) as vm:
             upgrade_host()
             assert vm.run_request("write -f -P 1 0 4k")
+
+
+@pytest.mark.parametrize("syntax", ["json", "uri", "legacy"])
+def test_upgrade_finds_the_export_in_each_syntax(cluster, syntax):
+    host = cluster.hosts[0]
+    export, path = attach_export(host, cluster.create_disk()), str(host.socket_path)
+    upgrade_host = prepare_upgrade(cluster, host)
+    server = {"type": "unix", "path": path}
+    node = {"driver": "nbd", "server": server, "export": export, "node-name": "second"}
+    options = {
+        "json": ["-blockdev", json.dumps(node, separators=(",", ":"))],
+        "uri": ["-drive", f"file=nbd+unix:///{export}?socket={path},format=raw,if=none"],
+        "legacy": ["-drive", f"file=nbd:unix:{path}:exportname={export},format=raw,if=none"],
+    }
+    with Vm(host, cluster.create_disk(), *options[syntax]):
+        upgrade_host()
+        assert "still runs" in open_refused_export(host, export)

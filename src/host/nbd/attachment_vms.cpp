@@ -7,34 +7,51 @@
 namespace fencevol::nbd {
 namespace {
 
-// The text around an export name in an argument of QEMU.
-struct ExportSyntax {
+// The text around a value in an argument of QEMU.
+struct ValueSyntax {
   std::string_view prefix;
   char terminator;
 };
 
-constexpr auto export_syntaxes = std::to_array<ExportSyntax>({{R"("export":")", '"'},
-                                                              {R"("export": ")", '"'},
-                                                              {"export=", ','},
-                                                              {"exportname=", ','},
-                                                              {"nbd+unix:///", '?'}});
+constexpr auto export_syntaxes = std::to_array<ValueSyntax>({{R"("export":")", '"'},
+                                                             {R"("export": ")", '"'},
+                                                             {"export=", ','},
+                                                             {"exportname=", ','},
+                                                             {"nbd+unix:///", '?'}});
+constexpr auto socket_syntaxes = std::to_array<ValueSyntax>({{R"("path":")", '"'},
+                                                             {R"("path": ")", '"'},
+                                                             {"path=", ','},
+                                                             {"socket=", ','},
+                                                             {"nbd:unix:", ':'}});
 
 bool serves_guest(std::span<const std::string> arguments) {
   return classify_client(arguments).is_vm || is_storage_daemon(arguments);
 }
 
-// Returns those with a token or an alias.
-std::vector<ExportName> find_export_names(std::string_view argument) {
-  std::vector<ExportName> names;
-  for (const auto& [prefix, terminator] : export_syntaxes) {
+std::vector<std::string_view> find_values(std::string_view argument,
+                                          std::span<const ValueSyntax> syntaxes) {
+  std::vector<std::string_view> values;
+  for (const auto& [prefix, terminator] : syntaxes) {
     for (size_t start = argument.find(prefix); start != std::string_view::npos;
          start = argument.find(prefix, start + 1)) {
       const std::string_view rest = argument.substr(start + prefix.size());
-      const std::optional<ExportName> name =
-          parse_export_name(rest.substr(0, rest.find(terminator)));
-      if (name && !name->client.empty()) {
-        names.push_back(*name);
-      }
+      values.push_back(rest.substr(0, rest.find(terminator)));
+    }
+  }
+  return values;
+}
+
+// Returns those with a token or an alias. Any other socket may be a proxy's, which then is the
+// client, or that of another host.
+std::vector<ExportName> find_export_names(std::string_view argument, std::string_view socket_path) {
+  std::vector<ExportName> names;
+  if (std::ranges::count(find_values(argument, socket_syntaxes), socket_path) == 0) {
+    return names;
+  }
+  for (const std::string_view value : find_values(argument, export_syntaxes)) {
+    if (const std::optional<ExportName> name = parse_export_name(value);
+        name && !name->client.empty()) {
+      names.push_back(*name);
     }
   }
   return names;
@@ -104,14 +121,13 @@ void AttachmentService::find_unrecorded_vms(EmulatorScanner scan_emulators) {
       continue;
     }
     for (const std::string& argument : arguments) {
-      for (const ExportName& name : find_export_names(argument)) {
+      for (const ExportName& name : find_export_names(argument, context_.node.nbd_socket)) {
         const Result<ClientToken> token = find_token(name.client);
         const auto found = token ? candidates.find({*token, name.disk_name}) : candidates.end();
-        // An alias may also be that of an earlier token, or of another host on this machine.
+        // An alias may also be that of an earlier token.
         if (found != candidates.end() &&
             (parse_client_token(name.client) ||
-             (process.start_time >= tokens_.at(*token).min_start_time &&
-              argument.find(context_.node.nbd_socket) != std::string::npos))) {
+             process.start_time >= tokens_.at(*token).min_start_time)) {
           found->second.push_back(process);
         }
       }
