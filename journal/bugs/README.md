@@ -539,7 +539,7 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1236](K1236-full-runtime-directory.md): One full runtime directory made every later crash fatal (partly open)
 - [K1246](K1246-checkers-excuse-errors.md): The checkers excuse errors without their cause
 - [K1226](K1226-torn-copy-of-a-shared-disk.md): A copy of a shared disk is of no single instant
-- [K1247](K1247-unexplained-failure-of-the-long-run.md): `test_long_run[operator_actions-4]` failed twice (open)
+- [K1247](K1247-unexplained-failure-of-the-long-run.md): The recording client took a hang-up for an error
 - [K1266](K1266-proxy-discards-a-reply.md): A client repeats a write whose reply its proxy has read and lost
 - [K1320](K1320-upgrade-revokes-a-running-vm.md): The upgrade fails a running VM that has a stale disk from an earlier crash
 - [K1321](K1321-crash-of-the-source-fails-its-successor.md): A crash of the source's host process fails a migrated VM that reads

@@ -160,6 +160,9 @@ class Client(RecordingClient):
             raise error
         if self.handle is None and "policy" in error.string:
             return REFUSED
+        # libnbd reports EINVAL for a hang-up in a state in which it expects no input.
+        if self.handle is None and "external event 0 is invalid in state" in error.string:
+            return DISCONNECTED
         if self.handle is not None and not self.handle.aio_is_ready():
             self.handle = None
             return DISCONNECTED
