@@ -35,6 +35,12 @@ inline off_t compute_disk_marker_offset(off_t offset, uint64_t holder_tag,
       hash_marker_key(std::to_string(offset) + '/' + disk_name + '/' + std::to_string(holder_tag)));
 }
 
+// A third marker shows which handle of the process has the lock. The host sends `connection_id`.
+inline off_t compute_handle_marker_offset(off_t offset, uint64_t connection_id) {
+  return static_cast<off_t>(
+      hash_marker_key(std::to_string(offset) + '#' + std::to_string(connection_id)));
+}
+
 inline struct flock make_marker_lock(int16_t type, off_t offset) {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
 }

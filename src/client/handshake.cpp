@@ -48,6 +48,9 @@ class ClientHandshake {
       location.directory = {.device = consume_structure<nbd::Big64>(fields).value(),
                             .inode = consume_structure<nbd::Big64>(fields).value()};
     }
+    if (!fields.empty()) {
+      location.connection_id = consume_structure<nbd::Big64>(fields).value();
+    }
     return location;
   }
 

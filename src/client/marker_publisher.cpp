@@ -49,6 +49,7 @@ MarkerPublisher::MarkerPublisher(const std::string& socket_path, std::string dis
     return;
   }
   offset_ = static_cast<off_t>(*location.offset);
+  handle_offset_ = compute_handle_marker_offset(offset_, location.connection_id);
   const std::filesystem::path path = std::filesystem::canonical(socket_path, directory_error_);
   if (!directory_error_) {
     directory_descriptor_ = ::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
@@ -109,7 +110,7 @@ void MarkerPublisher::remove_markers() {
 
 void MarkerPublisher::set_lock_type(int16_t type) const {
   if (directory_descriptor_ >= 0) {
-    for (const off_t offset : {offset_, disk_offset_}) {
+    for (const off_t offset : {offset_, disk_offset_, handle_offset_}) {
       const auto lock = make_marker_lock(type, offset);
       ::fcntl(directory_descriptor_, F_OFD_SETLK, &lock);
     }

@@ -13,10 +13,11 @@
 
 namespace fencevol::client {
 
-// Hosts of earlier releases omit one or both.
+// Hosts of earlier releases omit some or all fields.
 struct MarkerLocation {
   std::optional<uint64_t> offset;
   std::optional<MarkerDirectoryId> directory;
+  uint64_t connection_id = 0;
 };
 
 // It sets no marker without an offset.
@@ -46,6 +47,7 @@ class MarkerPublisher {
   bool is_foreign_directory_ = false;
   off_t offset_ = 0;
   off_t disk_offset_ = 0;
+  off_t handle_offset_ = 0;
   pid_t holder_pid_ = 0;  // 0 without markers.
   std::set<uint64_t> lock_ids_;
 };

@@ -7,9 +7,9 @@
 namespace fencevol::nbd {
 
 // Its data is a Big32 version, and it requires structured replies. The host answers with
-// reply_host_time, whose data is a Big64 time and the Big64 offset, device and inode of
-// base/holder_marker.h, and then reply_ack. Release 0.3.0 sends no device and inode. Every time in
-// this extension is in nanoseconds of CLOCK_BOOTTIME.
+// reply_host_time, whose data is a Big64 time and the Big64 offset, device, inode and connection id
+// of base/holder_marker.h, and then reply_ack. Release 0.3.0 sends only the time and the offset.
+// Every time in this extension is in nanoseconds of CLOCK_BOOTTIME.
 inline constexpr uint32_t option_applications = 0x46560001;
 inline constexpr uint32_t reply_host_time = 0x46560001;
 // Replaces reply_error_unknown if the disk may exist, but its metadata cannot be read.

@@ -48,6 +48,10 @@ class MarkerDirectory final : public HolderMarkers {
     return is_locked(compute_offset(process), 1);
   }
 
+  bool has_handle_marker(const ProcessIdentity& process, uint64_t connection_id) const override {
+    return is_locked(compute_handle_marker_offset(compute_offset(process), connection_id), 1);
+  }
+
   Result<std::vector<ProcessIdentity>> list_marked_processes() const override {
     std::vector<ProcessIdentity> processes;
     if (!is_locked(0, 0)) {

@@ -26,8 +26,9 @@ class HolderMarkers {
   virtual MarkerDirectoryId get_directory_id() const = 0;
   // Fails if a user who cannot use the socket could set or hide a marker.
   virtual Status check_permissions() const = 0;
-  // Also true if that is unknown.
+  // These two are also true if that is unknown.
   virtual bool has_marker(const ProcessIdentity& process) const = 0;
+  virtual bool has_handle_marker(const ProcessIdentity& process, uint64_t connection_id) const = 0;
   virtual Result<std::vector<ProcessIdentity>> list_marked_processes() const = 0;
   // Returns each holder of a lock of `disk_name` whose current tag one of `processes` has
   // inherited.

@@ -330,6 +330,15 @@ bool ClientConnection::may_have_lost_relayed_reply() const {
          !transmission_->has_received_disconnect() && is_known_proxy(session_->get_arguments());
 }
 
+// Whether an unknown program has sent a QEMU's write to a shared disk without an attachment.
+bool ClientConnection::may_relay_qemu_writes() const {
+  const DiskHandle* disk = session_->get_handle();
+  return disk != nullptr && disk->is_shared() && !session_->has_attachment() &&
+         transmission_->has_received_modification() && transmission_->has_qemu_requests() &&
+         !is_direct_client(session_->get_arguments()) &&
+         !classify_client(session_->get_arguments()).is_intermediary;
+}
+
 // Started requests may wait for the cluster without limit; only the waits for the client are timed.
 void ClientConnection::update_close_timeout(bool is_waiting_for_client) {
   if (is_waiting_for_client && !timeout_timer_->is_pending()) {
@@ -378,6 +387,10 @@ Task<> ClientConnection::close_disk() {
   if (transmission_ && !is_clean_stop && !has_disconnected &&
       !transmission_->has_application_commands()) {
     session_->mark_connection_broken();
+    // P6: a running QEMU sends NBD_CMD_DISC before a close, so a proxy has ended this connection.
+    if (!has_timed_out_ && may_relay_qemu_writes()) {
+      session_->get_handle()->record_dropped_reply();
+    }
   }
   if (is_clean_stop && may_have_lost_relayed_reply()) {
     session_->get_handle()->record_dropped_reply();
@@ -467,10 +480,11 @@ bool ClientConnection::check_client_closed() {
   return true;
 }
 
-// The close can be visible before the NBD_CMD_DISC that precedes it. An attachment's state depends
-// on that request, so its stream stays open for one more header, which starts no request.
+// The close can be visible before the NBD_CMD_DISC that precedes it. If the client's state depends
+// on that request, its stream stays open for one more header, which starts no request.
 bool ClientConnection::try_await_disconnect() {
-  if (state_ != State::serving || !transmission_ || session_->get_attachment() == nullptr ||
+  if (state_ != State::serving || !transmission_ ||
+      (session_->get_attachment() == nullptr && !may_relay_qemu_writes()) ||
       !transmission_->is_idle() || transmission_->has_application_commands()) {
     return false;
   }

@@ -38,6 +38,7 @@ struct ServerState {
   std::multimap<ProcessIdentity, const ClientConnection*> lock_connections;
   RequestPools pools;
   std::string socket_path;
+  uint64_t last_connection_id = 0;
   // Calls its argument for every connection.
   Function<void(Function<void(ClientConnection&)>)> visit_connections;
   LostLockTable lost_locks{context,
@@ -152,6 +153,7 @@ class ClientConnection final : private StreamHandler,
   }
   uint64_t get_marker_offset() const override;
   std::optional<MarkerDirectoryId> get_marker_directory() const override;
+  uint64_t get_connection_id() const override { return connection_id_; }
   void log_client_error(const Error& error) override;
 
   void create_session();
@@ -177,6 +179,7 @@ class ClientConnection final : private StreamHandler,
   void make_progress();
   bool is_waiting_for_relay() const;
   bool may_have_lost_relayed_reply() const;
+  bool may_relay_qemu_writes() const;
   void update_close_timeout(bool is_waiting_for_client);
   void continue_close();
   Task<> close_disk();
@@ -193,6 +196,7 @@ class ClientConnection final : private StreamHandler,
   PairReference pair_reference_;  // Null until then.
   const Result<ProcessIdentity> client_;
   const uint32_t client_pid_;  // Zero if it is unknown.
+  const uint64_t connection_id_ = ++server_.last_connection_id;
   ClientLineage lineage_;
   std::optional<ClientToken> lock_token_;  // That of the export name.
   std::optional<decltype(ServerState::lock_connections)::iterator> lock_connection_entry_;

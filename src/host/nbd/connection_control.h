@@ -53,6 +53,8 @@ class ConnectionControl {
   // As compute_marker_offset(), for the client.
   virtual uint64_t get_marker_offset() const { return 0; }
   virtual std::optional<MarkerDirectoryId> get_marker_directory() const { return std::nullopt; }
+  // Unique among the connections of this host process.
+  virtual uint64_t get_connection_id() const { return 0; }
   // Logs, at a limited rate, an error that was caused by the client or returned to it.
   virtual void log_client_error(const Error& error) = 0;
 

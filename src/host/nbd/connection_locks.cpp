@@ -132,7 +132,7 @@ void ClientConnection::end_held_locks() {
   if (holds_locks()) {
     have_locks_ended_ = true;
     prepare_lock_release();
-    server_.lost_locks.add_former_holder(*client_);
+    server_.lost_locks.add_former_holder(*client_, connection_id_);
   }
 }
 

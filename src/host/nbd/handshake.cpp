@@ -323,8 +323,8 @@ void Handshake::enable_application_commands() {
     const std::array<Big64, 2> fields{Big64(loop_.get_time().time_since_epoch().count()),
                                       Big64(control_.get_marker_offset())};
     if (const std::optional<MarkerDirectoryId> directory = control_.get_marker_directory()) {
-      const std::array<Big64, 2> directory_fields{Big64(directory->device),
-                                                  Big64(directory->inode)};
+      const std::array<Big64, 3> directory_fields{Big64(directory->device), Big64(directory->inode),
+                                                  Big64(control_.get_connection_id())};
       send_reply(reply_host_time, get_wire_bytes(fields), get_wire_bytes(directory_fields));
     } else {
       send_reply(reply_host_time, get_wire_bytes(fields));

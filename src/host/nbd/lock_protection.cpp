@@ -70,9 +70,10 @@ Status LostLockTable::load_markers(std::unique_ptr<HolderMarkers> markers) {
   });
 }
 
-void LostLockTable::add_former_holder(const ProcessIdentity& process) {
+void LostLockTable::add_former_holder(const ProcessIdentity& process, uint64_t connection_id) {
   if (markers_) {
     former_holders_.insert(process);
+    lost_handles_.emplace(process, connection_id);
     update_holders();
   }
 }
@@ -84,6 +85,13 @@ void LostLockTable::update_holders() {
   });
   LockHolders holders = former_holders_;
   std::erase_if(holders, [this](const ProcessIdentity& process) { return holds_lock_(process); });
+  std::erase_if(lost_handles_, [this](const auto& handle) {
+    return !former_holders_.contains(handle.first) ||
+           !markers_->has_handle_marker(handle.first, handle.second);
+  });
+  for (const auto& [process, connection_id] : lost_handles_) {
+    holders.insert(process);
+  }
   if (!std::ranges::includes(holders, holders_)) {
     on_removal_();
   }

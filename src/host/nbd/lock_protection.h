@@ -51,7 +51,7 @@ class LostLockTable {
   Status load_markers(std::unique_ptr<HolderMarkers> markers);
   const HolderMarkers* get_markers() const { return markers_.get(); }
   // For a connection of `process` whose locks end without an unlock.
-  void add_former_holder(const ProcessIdentity& process);
+  void add_former_holder(const ProcessIdentity& process, uint64_t connection_id);
   // A timer calls it too, so get_holders() needs no system call.
   void update_holders();
   const LockHolders& get_holders() const { return holders_; }
@@ -62,7 +62,10 @@ class LostLockTable {
   Callback<> on_removal_;
   std::unique_ptr<HolderMarkers> markers_;
   LockHolders former_holders_;  // Each stays until it has no marker.
-  LockHolders holders_;         // Those of them without another lock, which has the same marker.
+  // Each stays until its handle has no marker. The library of release 0.3.0 sets none.
+  std::set<std::pair<ProcessIdentity, uint64_t /*connection_id*/>> lost_handles_;
+  // The former holders with a lost handle, or without another lock, which has the same marker.
+  LockHolders holders_;
   const std::unique_ptr<Timer> timer_;
 };
 

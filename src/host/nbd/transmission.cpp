@@ -306,6 +306,9 @@ bool Transmission::start_request(ByteView& input) {
   const bool is_modification = modifies_disk(header.command);
   const bool has_fua = features_.is_write_through || (header.flags & command_flag_fua) != 0;
   has_received_modification_ |= is_modification;
+  // QEMU derives a cookie from an address, or since release 8.1 from a request slot. libnbd counts.
+  has_qemu_cookie_ |= header.cookie > UINT32_MAX || header.cookie < min_unused_cookie_;
+  min_unused_cookie_ = header.cookie + 1;
   Status status = check_request(header, input_position);
   if (status && header.command == command_read && try_read_at_once(header)) {
     recorder_.record_request(RequestKind::read, header.length, start_time, false);

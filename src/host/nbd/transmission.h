@@ -118,6 +118,8 @@ class Transmission {
   // Whether the peer has sent a modification to a shared disk, and has yet to read a reply. Any
   // peer may be a proxy, which discards its unread replies when a send to a closed socket fails.
   bool has_unrelayed_reply() const;
+  // Whether the requests are those of a QEMU, which repeats them after a reconnect.
+  bool has_qemu_requests() const { return has_qemu_cookie_ && !features_.contexts.empty(); }
   bool has_received_modification() const { return has_received_modification_; }
   // Whether a modification was acknowledged after the start of the last successful flush.
   bool has_unflushed_modification() const { return flushed_count_ < acknowledged_count_; }
@@ -229,6 +231,8 @@ class Transmission {
   bool is_output_stalled_ = false;   // Until it drains.
   uint64_t acknowledged_count_ = 0;  // Of the modifications that succeeded without a flush.
   uint64_t flushed_count_ = 0;       // Those of them that a flush has covered.
+  uint64_t min_unused_cookie_ = 0;
+  bool has_qemu_cookie_ = false;
   bool has_queued_modification_reply_ = false;
   bool has_received_modification_ = false;
   bool is_blocked_ = false;        // Until an operation finishes or the output drains.
