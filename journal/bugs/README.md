@@ -613,6 +613,10 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1643](K1643-closed-lock-fails-a-write.md): After the close of a holder's handle, a write to another pair fails (open)
 - [K1644](K1644-slow-payload-delays-an-unlock.md): The slow payload of an unrelated client delays an unlock (open)
 - [K1645](K1645-atomics-ignore-rate-limits.md): Atomic operations ignored the rate limits
+- [K1646](K1646-second-lock-hides-a-lost-lock.md): A second lock of a process hid the loss of its first
+- [K1647](K1647-new-socket-directory-has-no-markers.md): A restart in a new socket directory forgets the holders of lost locks (open)
+- [K1648](K1648-proxy-reset-repeats-a-plain-write.md): QEMU repeated a plain write after a reset of its proxy (partly fixed)
+- [K1710](K1710-failover-reorders-waiters.md): A failover reorders the waiters of an application lock (open)
 - [K1602](K1602-token-was-saved-before-its-record.md): A crash directly after an attach made the attachment stale
 - [K1620](K1620-template-deletion-fences-a-paused-host.md): The deletion of a template fences the paused host of its last clone
 - [K1690](K1690-merging-host-kept-the-data-locks.md): A clone waited for the host that had merged its template
