@@ -628,3 +628,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1670](K1670-force-of-a-spare-that-opens-its-store.md): `force` did not know a spare that was opening its store
 - [K1671](K1671-test-of-journals-needs-a-fast-drive.md): The test of journals in a small store needed a fast drive
 - [K1672](K1672-benchmark-ends-at-its-first-status.md): The benchmark ended if its first `status` timed out
+- [K1740](K1740-write-after-the-close-of-a-lost-handle.md): A write directly after the close of a lost handle takes the other lock (open)
+- [K1741](K1741-outdated-command-line.md): After an upgrade, an outdated command line excludes the running VM (open)

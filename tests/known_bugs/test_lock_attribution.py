@@ -4,10 +4,11 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+from attachments import attach_export, get_token, run_on_host
 from clients import COMMAND_WRITE, REPLY_ACK, RawClient
 from harness import DEFAULT_TIMEOUT, FENCEVOL, wait_until
 from known_bug import BLOCK_SIZE, expect_bug, report_bug_if
-from library import Disk
+from library import Disk, LibraryError
 from slow_clusters import LONG_TIMEOUTS, MAX_ATTEMPT_COUNT
 from test_locks_over_disks import start_writer
 from test_lost_locks import run_orphan_across_restart
@@ -64,6 +65,29 @@ def test_write_to_another_pair_succeeds_after_the_close_of_a_holder(unstarted_cl
         finally:
             host.resume_process()
         report_bug_if(client.receive_error(), "the write after the close has failed")
+
+
+@expect_bug("K1740")
+def test_second_lock_survives_a_write_after_the_close_of_a_lost_handle(unstarted_cluster):
+    """The host can poll the marker between the two calls, so there are several attempts."""
+    cluster = unstarted_cluster
+    cluster.start_cluster(settings=LONG_TIMEOUTS)
+    (host, other_host), second_disk = cluster.hosts, cluster.create_disk(is_shared=True)
+    for _ in range(MAX_ATTEMPT_COUNT):
+        disk = cluster.create_disk()
+        export = attach_export(host, disk)
+        with Disk(host, export) as holder, Disk(host, second_disk) as second_holder:
+            holder.acquire_lock(0, 1)
+            second_holder.acquire_lock(0, 1)
+            run_on_host(host, "disconnect", get_token(export), disk)
+            with Disk(other_host, disk) as next_holder:
+                next_holder.acquire_lock(0, 1, timeout_ms=60000)
+            holder.close_handle()
+            try:
+                second_holder.write_bytes(0, b"kept")
+            except LibraryError as error:
+                report_bug_if("neither released nor closed" in str(error), "the write has failed")
+                raise
 
 
 @expect_bug("K1644")
