@@ -630,3 +630,5 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1672](K1672-benchmark-ends-at-its-first-status.md): The benchmark ended if its first `status` timed out
 - [K1740](K1740-write-after-the-close-of-a-lost-handle.md): A write directly after the close of a lost handle takes the other lock (open)
 - [K1741](K1741-outdated-command-line.md): After an upgrade, an outdated command line excludes the running VM (open)
+- [K1630](K1630-added-pair-ends-a-host.md): A new pair ended a host whose runtime directory was full
+- [K1631](K1631-opens-of-a-shared-disk-collapse.md): On saturated processors, opens of one shared disk collapse (open)

@@ -63,6 +63,10 @@ Result<Snapshot> decode_file(ByteView bytes, const std::string& path) {
 template <class Snapshot>
 Result<Snapshot> read_copy(Runtime& runtime, const std::string& path) {
   auto region = runtime.map_volatile_region(path, Header::encoded_size);
+  // Only a file without a header needs space for this mapping.
+  if (!region && region.error().code == ErrorCode::no_space) {
+    return make_error(ErrorCode::not_found, "{} is missing or empty", path);
+  }
   if (!region) {
     return forward_error(region);
   }
