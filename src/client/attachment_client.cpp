@@ -18,13 +18,14 @@ Status discard_tokens(const AttachmentReply& reply) {
 }  // namespace
 
 Result<ClientToken> AttachmentClient::attach_disks(const AttachRequest& request) const {
-  AttachmentReply reply = send_request(request);
+  const AttachmentReply reply = send_request(request);
   // A host of release 0.3.0, which runs until its restart, has no restore points for readers.
   if (!reply && reply.error().code == ErrorCode::invalid_argument &&
-      request.mode == AttachMode::read_only && request.predecessor != ClientToken{}) {
-    AttachRequest reader_request = request;
-    reader_request.predecessor = {};
-    reply = send_request(reader_request);
+      reply.error().message.starts_with("mode ") && request.mode == AttachMode::read_only &&
+      request.predecessor != ClientToken{}) {
+    return tl::unexpected(Error{
+        reply.error().code,
+        reply.error().message + "; a host of release 0.3.0 cannot check --read-only --after"});
   }
   if (!reply || reply->size() != 1) {
     return reply ? make_malformed_reply_error() : forward_error(reply);

@@ -12,6 +12,17 @@ constexpr Duration owner_resumption_timeout = 3s;
 constexpr std::string_view missing_handover_reason =
     "its predecessor has ended without a handover or `detach --migrated`";
 
+// Release 0.3.0 admits a second successor, whose handover erases the only evidence that the earlier
+// migration has failed. `migration` is an element of `record`.
+bool has_later_successor(const AttachmentRecord& record, const SharedMigration& migration) {
+  if (migration.source == AttachmentHolder{} || migration.has_plain_source()) {
+    return false;
+  }
+  return std::ranges::any_of(record.shared_migrations, [&](const SharedMigration& other) {
+    return &other > &migration && other.source.token == migration.source.token;
+  });
+}
+
 }  // namespace
 
 tl::unexpected<Error> make_stale_attachment_error(ClientToken token, std::string_view disk_name,
@@ -485,6 +496,9 @@ std::string DiskAttachment::find_stale_reason() const {
   }
   if (gate_->get_record().policy == DiskPolicy::shared) {
     const SharedMigration* migration = record.find_shared_migration(token_);
+    if (migration != nullptr && has_later_successor(record, *migration)) {
+      return "its predecessor has begun another migration";
+    }
     return migration != nullptr && migration->source == AttachmentHolder{}
                ? std::string(missing_handover_reason)
                : position_.stale_reason;  // Of commit_predecessor_writes().
