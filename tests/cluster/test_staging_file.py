@@ -42,9 +42,11 @@ def test_failed_open_of_the_staging_file_is_repeated(unstarted_cluster):
     assert_written_disk_is_intact(cluster, disk)
 
 
-@pytest.mark.parametrize("is_peer_late", [False, True])
-def test_damaged_staging_file_is_ignored_once_the_peer_serves(unstarted_cluster, is_peer_late):
-    """K660. Unlike a target's own format, the command leaves the file."""
+@pytest.mark.parametrize(("is_peer_late", "size"), [(False, MIB), (True, MIB), (False, 8209)])
+def test_damaged_staging_file_is_ignored_once_the_peer_serves(
+    unstarted_cluster, is_peer_late, size
+):
+    """K660, K1722. Unlike a target's own format, the command leaves the file."""
     cluster = unstarted_cluster
     cluster.start_cluster()
     disk, (peer, target) = create_written_disk(cluster), cluster.targets
@@ -52,7 +54,7 @@ def test_damaged_staging_file_is_ignored_once_the_peer_serves(unstarted_cluster,
     cluster.stop_cluster()
     get_store_path(target).unlink()
     cluster.run_cli("format", target.name)
-    path = create_sparse_file(get_store_path(target).with_name("metadata.staged"), MIB)
+    path = create_sparse_file(get_store_path(target).with_name("metadata.staged"), size)
     for node in cluster.nodes:
         if node.name != peer.name or not is_peer_late:
             node.start_process()

@@ -93,3 +93,31 @@ def test_clone_does_not_wait_for_the_host_that_has_merged_its_template(cluster):
         finally:
             cluster.hosts[0].resume_process()
     assert cluster.list_events("fencing") == []
+
+
+# K1721.
+@pytest.mark.parametrize("is_template_deleted", [False, True])
+def test_deletion_of_a_clone_does_not_fence_the_paused_host_of_another(
+    cluster, is_template_deleted
+):
+    run_qemu_io(cluster.hosts[0], "template", f"write -P 4 0 {BLOCK_SIZE}")
+    cluster.run_cli("snapshot", "create", "template@second")
+    for name in ("paused", "other"):
+        cluster.run_cli("disk", "clone", "template@second", name)
+    cluster.run_cli("snapshot", "delete", "template@base", "template@second")
+    if is_template_deleted:
+        cluster.run_cli("disk", "delete", "template")
+    with open_disk(cluster.hosts[1], attach_export(cluster.hosts[1], "paused")) as handle:
+        handle.pwrite(b"\2" * BLOCK_SIZE, BLOCK_SIZE)
+        handle.pread(BLOCK_SIZE, 2 * BLOCK_SIZE)
+        time.sleep(1.5)  # Host 1 releases the locks of the catalog and the bitmaps.
+        handle.flush()
+        cluster.hosts[1].pause_process()
+        try:
+            cluster.run_cli("disk", "delete", "clone")
+        finally:
+            cluster.hosts[1].resume_process()
+        assert cluster.list_events("fencing") == []
+        wait_until(lambda: get_layer_count(cluster, "paused") == 2, "the two layers are merged")
+        expected = (b"\4" * BLOCK_SIZE + b"\2" * BLOCK_SIZE).ljust(DATA_SIZE, b"\1")
+        assert read_range(handle, 0, DATA_SIZE) == expected

@@ -180,7 +180,7 @@ Task<Status> LayerCollector::merge_into_clone(uint64_t owner_id, uint64_t clone_
 // Only the holder of an owner's lock adds a reference to one of its layers, so the scan finds all.
 Task<Status> LayerCollector::collect_layers(std::set<uint64_t> owner_ids,
                                             std::set<uint64_t>* skipped_ids) {
-  const MergeOptions options{.is_optional = skipped_ids != nullptr};
+  const std::set<uint64_t> named_ids = skipped_ids == nullptr ? owner_ids : std::set<uint64_t>{};
   Status result;
   while (!owner_ids.empty()) {
     OwnerLocks locks;
@@ -201,9 +201,13 @@ Task<Status> LayerCollector::collect_layers(std::set<uint64_t> owner_ids,
     }
     std::vector<Status> statuses(locked_ids.size());
     std::ignore = co_await for_each_index(statuses.size(), owner_concurrency, [&](uint64_t index) {
-      return store_result(
-          collect_and_unlock(graph, *locks.find(locked_ids[index]), options, owner_ids),
-          statuses[index]);
+      // I24: no command needs the merges of a deleted disk, or of a template that it has not named.
+      const uint64_t id = locked_ids[index];
+      const CatalogEntry* disk = graph.find_entry(id);
+      const MergeOptions options{.is_optional = !named_ids.contains(id) ||
+                                                (disk != nullptr && disk->is_deleted)};
+      return store_result(collect_and_unlock(graph, *locks.find(id), options, owner_ids),
+                          statuses[index]);
     });
     if (const auto failure = std::ranges::find_if(statuses, std::logical_not());
         failure != statuses.end()) {

@@ -21,6 +21,11 @@ constexpr size_t max_pinned_copy_count = 4;
 constexpr size_t copy_concurrency = 8;
 constexpr size_t run_concurrency = 16;
 constexpr int max_pass_count = 3;
+// A refusal that takes longer has started its recall. One that finds an overdue recall is
+// immediate.
+constexpr Duration immediate_refusal_limit = 500ms;
+constexpr Duration data_recall_timeout = 5s;
+constexpr Duration data_lock_retry_interval = 100ms;
 // An extent changes two map entries, and twice a bit, a mark and a free count.
 constexpr uint32_t batch_transaction_size = get_transaction_size(
     8 * max_batch_extent_count,
@@ -262,8 +267,24 @@ class LayerMerge {
     co_return extent ? Status{} : forward_error(extent);
   }
 
-  // A silent host can have given up its map locks, and still hold those of the data.
+  // A silent host can have given up its map locks, and still hold those of the data. A live host on
+  // a slow drive causes a refusal too, and takes the locks back once the map pins are released. So
+  // the attempt that has started the recalls repeats its optional requests for a limited time.
   Task<Status> acquire_data_locks(const Batch& batch) {
+    EventLoop& loop = store_.get_context().loop;
+    const TimePoint request_time = loop.get_time();
+    Status status = co_await request_data_locks(batch);
+    const bool has_started_recall = loop.get_time() > request_time + immediate_refusal_limit;
+    while (!status && has_started_recall && context_.cancellation.check_caller() &&
+           loop.get_time() < request_time + data_recall_timeout) {
+      co_await sleep_for(loop, data_lock_retry_interval);
+      status = co_await request_data_locks(batch);
+    }
+    has_deferred_copies_ |= !status;
+    co_return status;
+  }
+
+  Task<Status> request_data_locks(const Batch& batch) {
     std::vector<Task<Status>> tasks;
     for (const ExtentMerge& merge : batch) {
       if (merge.status && has_blocks_to_copy(merge) && get_mapping(merge.child) != 0) {
@@ -274,9 +295,7 @@ class LayerMerge {
         tasks.push_back(acquire_optional_lock(volume_, get_address(merge.parent)));
       }
     }
-    Status status = co_await run_concurrently(std::move(tasks));
-    has_deferred_copies_ |= !status;
-    co_return status;
+    co_return co_await run_concurrently(std::move(tasks));
   }
 
   // I24: the disk's host must not wait for this one. I9: copy_batch() has committed the mappings.

@@ -68,7 +68,8 @@ Task<Result<AlignedBuffer>> read_staging_file(EventLoop& loop, std::string path,
     const Result<std::unique_ptr<File>> file = loop.open_file(path);
     Status status;
     if (file) {
-      buffer = AlignedBuffer((*file)->get_size());
+      // Only damage leaves a partial block, which direct I/O cannot read.
+      buffer = AlignedBuffer((*file)->get_size() / block_size * block_size);
       status = co_await await_callback<Status>(
           [&](auto done) { (*file)->read(0, buffer.get_bytes(), std::move(done)); });
     } else if (file.error().code == ErrorCode::not_found) {
