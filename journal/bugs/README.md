@@ -632,3 +632,10 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1741](K1741-outdated-command-line.md): After an upgrade, an outdated command line excludes the running VM (open)
 - [K1630](K1630-added-pair-ends-a-host.md): A new pair ended a host whose runtime directory was full
 - [K1631](K1631-opens-of-a-shared-disk-collapse.md): On saturated processors, opens of one shared disk collapse (open)
+- [K1662](K1662-old-host-restored-a-reader-unchecked.md): A host of 0.3.0 accepted `attach --read-only --after` after a write
+- [K1663](K1663-second-successor-on-an-old-host.md): With a destination of 0.3.0, a failed migration's successor got a shared disk
+- [K1720](K1720-optional-merge-starved.md): A template's merge never ended beside a writer on slow drives
+- [K1721](K1721-sibling-deletion-fenced-a-paused-host.md): The deletion of one clone fenced the paused host of another
+- [K1722](K1722-unaligned-staging-file.md): A staging file with an unaligned size aborted its target
+- [K1730](K1730-failed-destination-on-an-old-host.md): A failed migration's destination on 0.3.0 can get a shared disk (open)
+- [K1731, K1732](K1731-small-false-reports.md): Small false reports, and delays (open)

@@ -100,8 +100,8 @@ Task<> print_outcome(AdminContext context, std::vector<ShardId> forced_shards,
       fmt::print("these shards have every saved write, so the clients continue\n");
     } else {
       fmt::print(
-          "saved writes may be lost, so every client is stale; restart the VMs, and check their "
-          "file systems\n");
+          "saved writes may be lost, so in this pair every client is stale; restart the VMs, and "
+          "check their file systems\n");
     }
     if (const Status fences = check_no_fence_waits(*status); !fences) {
       print_note(fences.error().message);

@@ -65,7 +65,7 @@ Task<Status> finalize_upgrade(AdminContext context, Duration timeout) {
   co_return add_error_context("the upgrade may be finalized in part; repeat the command",
                               pairs.combine_errors(results))
       .map([&level] {
-        fmt::print("the wire level is {}; releases that lack that version are refused\n", *level);
+        fmt::print("the wire level is {}; every release that has that version can run\n", *level);
       });
 }
 
