@@ -96,3 +96,28 @@ Model-labelled verdicts on the changes since a249dce5, by a model that wrote non
 Four new tests could fail on a starved machine, by reading, and were corrected. A `detach` with a timeout of 300 ms is repeated until it has begun. `upgrade finalize` has no timeout of 1 s.
 K982's test has its long timeouts again, and K1240's waits for its event.
 The new expected failure of K1601 is a race of up to 5,000 attempts. In 12 runs it needed at most 54.
+
+## Seventh review
+
+Model-labelled verdicts on the changes since 34a49120, by a model that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| K1671: the test of full journals maps its extents by cached writes, in memory, and waits for redundancy | The old test was wrong: it needed a fast drive, and could kill the last copy. As strict for its subject, with the same hosts, sizes and timeouts. It no longer compacts against a drive's latency. Only read |
+| K1247: the recording client counts libnbd's "external event 0" as a disconnect | The old checker was wrong, because that `EINVAL` is libnbd's own. As strict: it applies to that text, and only during an open |
+| `fencevol-bench` repeats its first `status` | As strict: it repeats only a timeout, before any load or fault |
+| K1620's expected failure became `test_template_merges.py` | **Was looser:** its pauses were shorter than its `fence_timeout`. `test_deferred_merge_does_not_fence_a_host_after_the_fence_timeout` restores the pause of 20 s. The former test also passed once |
+| K1014's expected failure became a test | **Was looser:** the read had to wait for 1 s instead of 120 s. It now also asserts that the host has stayed in the pair |
+| K1601's race of 5,000 connections became a test with a paused host | As strict, and deterministic. An open starts the probe instead of an unlock. The former test also passed once |
+| The expected failures of K660 and K1590 became tests | Stricter. K1590's new expected failure is the hot-plugged case, which stays open |
+| The backup test expects `vm-1.base`; a fixture has moved; a helper takes a pid | As strict |
+
+New tests that could fail on a starved machine, by reading, and their corrections:
+
+| Test | Race | Correction |
+|---|---|---|
+| `test_template_merges.py` | The host could be paused within the 20 ms for which it keeps a catalog or bitmap lock. A command could also run on host 1 | An attempt in which a request waits for such a lock is repeated, at most twice. A wait for a map or for data still fails. The commands know only host 0 |
+| `test_write_is_applied_once` | The proxy's socket existed before its `listen()` | It gets its name afterwards |
+| K1710's expected failure | A master that served both hosts in turn would keep the order. The killed target could have the last copy | The waiters alternate in pairs, and the test waits for redundancy |
+
+The one reported hang of the first did not repeat, even with drive delays of up to 400 ms. A pause during a command of that host gave such a hang, and the second attempt then passed.

@@ -16,10 +16,11 @@ from library import Disk
 # Serves one connection at a time. After the first payload of 0x01 bytes it holds the reply until a
 # line arrives on its input. It then forwards the reply, or closes both connections.
 PROXY = """
-import select, socket, sys
+import os, select, socket, sys
 listener = socket.socket(socket.AF_UNIX)
-listener.bind(sys.argv[1])
+listener.bind(sys.argv[1] + "~")
 listener.listen()
+os.rename(sys.argv[1] + "~", sys.argv[1])  # A connect() before listen() would be refused.
 has_payload = has_paused = False
 while True:
     with listener.accept()[0] as client, socket.socket(socket.AF_UNIX) as host:

@@ -137,6 +137,7 @@ def test_debt_outlasts_the_idle_timeout_of_a_pair(unstarted_cluster):
         return cluster.get_status()["pairs"][2]["hosts"][0]["state"] == "stopped"
 
     wait_until(has_left_pair, f"{host.name} has left pair 2", timeout=300)
+    assert cluster.get_status()["pairs"][0]["hosts"][0]["state"] != "stopped"
     with open_disk(host, "vm") as handle:
         cookie = handle.aio_pread(nbd.Buffer(4 * KIB), 0)
         assert not any(is_answered(handle, cookie) for _ in range(10))

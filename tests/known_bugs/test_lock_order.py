@@ -12,14 +12,14 @@ WAITER_COUNT = 6
 
 @expect_bug("K1710")
 def test_failover_keeps_the_order_of_the_waiters(unstarted_cluster):
-    """Each host repeats its requests together, but the waiters alternate between two hosts."""
+    """The waiters alternate in pairs, so neither host order nor round robin restores the order."""
     cluster = unstarted_cluster
     cluster.start_cluster(settings=["lease_timeout=10s", "fence_timeout=60s"])
     host, disk = cluster.hosts[0], cluster.create_disk(is_shared=True)
     grant_order = []
 
     def record_grant(index):
-        with Disk(cluster.hosts[index % 2], disk) as waiter:
+        with Disk(cluster.hosts[index // 2 % 2], disk) as waiter:
             lock = waiter.acquire_lock(0, 1, timeout_ms=60000)
             grant_order.append(index)
             waiter.release_lock(lock)
@@ -37,7 +37,8 @@ def test_failover_keeps_the_order_of_the_waiters(unstarted_cluster):
         for index in range(WAITER_COUNT):
             waits.append(executor.submit(record_grant, index))
             wait_for_requests(index + 2)
-        primary_name = cluster.get_status()["shards"][0]["primary"]
+        # The last copy is never excluded, and a busy machine can have excluded the other one.
+        primary_name = cluster.wait_for_health("redundant")["shards"][0]["primary"]
         primary = next(target for target in cluster.targets if target.name == primary_name)
         primary.kill_process()
         cluster.wait_for_exclusion(primary)
