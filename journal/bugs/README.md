@@ -639,3 +639,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1722](K1722-unaligned-staging-file.md): A staging file with an unaligned size aborted its target
 - [K1730](K1730-failed-destination-on-an-old-host.md): A failed migration's destination on 0.3.0 can get a shared disk (open)
 - [K1731, K1732](K1731-small-false-reports.md): Small false reports, and delays (open)
+- [K1760](K1760-merge-retry-fenced-its-host.md): The repeated requests of a merge got its healthy host fenced

@@ -13,6 +13,8 @@ namespace fencevol {
 namespace {
 
 constexpr Duration maintenance_interval = 100ms;
+// It exceeds the interval at which a merge repeats a refused optional request.
+constexpr Duration optional_retry_limit = 200ms;
 
 class CachedVolume final : public Volume, ShardClient::Delegate {
  public:
@@ -240,6 +242,7 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
   void acquire_optional_lock(ExtentAddress extent, Callback<Status> done) {
     LockClient& locks = get_shard(extent.shard).get_locks();
     const BlockSet blocks{extent.extent, BlockMask::make_full()};
+    optional_wait_end_ = context_.loop.get_time() + optional_retry_limit;
     locks.pin({.blocks = blocks, .mode = LockMode::exclusive, .options = {.is_optional = true}},
               [&locks, blocks, done = std::move(done)](const PinResult& result) mutable {
                 if (result.status) {
@@ -259,7 +262,8 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
   // reach.
   Ping make_ping() override {
     bool has_recalls = false;
-    bool is_waiting = false;
+    // A merge keeps its map pins between the repetitions of its optional requests.
+    bool is_waiting = context_.loop.get_time() < optional_wait_end_;
     bool is_stuck = false;
     for (const auto& shard : shards_) {
       has_recalls |= shard->get_locks().has_pending_recalls();
@@ -345,6 +349,7 @@ class CachedVolume final : public Volume, ShardClient::Delegate {
   bool is_closed_ = false;
   uint64_t max_lock_count_ = context_.node.settings.host.max_locks;
   bool is_evicting_locks_ = false;
+  TimePoint optional_wait_end_{};
   BlockCache cache_;
   CrashLog crash_log_;
   FloodDetector flood_detector_;
