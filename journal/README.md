@@ -9,6 +9,7 @@ The [detailed rules](#detailed-rules) and [older figures](#older-figures) follow
 - [consensus](consensus.md): Own consensus, against etcd or a Raft library
 - [history-ids](history-ids.md): Telling histories apart after old monitor disks, a second format or a killed `force`
 - [fault-model](fault-model.md): Histories that no design can tell apart
+- [contradictions](contradictions.md): Statements of the manual that disagreed, and restored promises
 - [known-issues-list](known-issues-list.md): One list of the open bugs, grouped by cause
 - [monitor-generations](monitor-generations.md): Keeping a replaced monitor's or target's machine from acting again
 - [operations](operations.md): Changing a running cluster: `min_copies`, drains, addresses, store growth

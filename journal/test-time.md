@@ -147,3 +147,15 @@ with 10 to 12 clusters on four cores.
 | K287 | A sleep for the write's start | It waits until `locks` lists the waiter | 20 of 20 | 20 of 20 |
 | K92 | Any slow start counted as the bug | `wait` must name the stale disks | 12 of 12 | 20 of 20 |
 | K33, K56, K170, K635 | Nothing was found | Unchanged | | 20 of 20 each |
+
+## Eight cores
+
+The tests on real processes had half as many workers as cores. They mostly wait, so on 8 cores four workers would have needed about an hour, by the sum of their durations.
+
+| Option | Result |
+|---|---|
+| Six workers, beside builds and other clusters at a load average of 40 | Ended after 17 guest tests, of which one failed ([K1672](bugs/K1672-benchmark-ends-at-its-first-status.md)) |
+| **Eight workers,** at the same load, without the guests | 1,439 s, and one failure, which was an error of the recording client (K1247) |
+| Fewer seeds, or the sanitizers outside `make test` | Not taken: the tests stay as strict |
+
+The simulated unit tests run in the idle class, which now gets less of a smaller machine. Their timeout only ends a hang, and is 3,600 s instead of 1,200.
