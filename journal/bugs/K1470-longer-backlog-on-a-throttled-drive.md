@@ -12,6 +12,6 @@
   | 42% | 17,800 | 9,800 | 17,800 |
 
 - **Fix.** `CompactionPacer::get_dead_block_count` grows from a sixteenth to the whole segment as the slack falls.
-- **Result.** On a throttling drive at full size, 5fccb99a no longer differs from the release beyond the [spread of three runs](../../docs/reference/performance.md#the-main-job). Commit 0d930b46 did not run in that series.
+- **Result.** On a throttling drive at full size, 5fccb99a no longer differs from the release beyond the [spread of three runs](../figures/main-job.md#0d930b46-and-5fccb99a-against-release-030). Commit 0d930b46 did not run in that series.
 - **Cost.** Without slack, a block of data takes 0.090 writes again instead of 0.067.
 - **Test.** `LargeGenerationTest.CompactionThatFallsBehindFillsAllDeadRuns`: 320 copied blocks for each filled segment, and 50 without the fix.

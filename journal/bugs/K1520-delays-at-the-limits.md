@@ -9,4 +9,5 @@
   - Inferred, not measured: the kernel completes 20 ready sockets for each turn of a host, in their order of arrival, so a target's reply queues behind thousands of clients.
 - **On a quiet machine,** in one run of 5fccb99a, all 14 floods on 40 connections delayed the neighbor by at most 44 ms. On 8,160, reads of 32 layers delayed it by 690 ms, and reads of clones by 303 ms, with up to 295 MiB.
   A client of the third flood then exited before its report, for an unknown reason, while the host still served. So the other floods and the commands did not run there.
+  With 55b5f8d6 [all of them ran](../fix-costs.md#floods). The longest wait was 37 ms on 40 connections, 1.1 s on 8,160, and 125 ms during the attachments.
 - **Test.** None but the benchmark, because it takes thousands of connections or disks.

@@ -165,3 +165,40 @@ between 330 and 1,300 MB/s, which decides each run. The goal of a p99 of 2 ms is
 | p99 of the shared disk, s | 0.53, 0.44 | 0.36, 0.77 | 18.0 | 1.65 |
 | KB written for each operation | 8.3, 8.6 | 8.6, 9.4 | 4.7 | 4.6 |
 | Steal, cores | 1.05, 0.09 | 0.70, 0.07 | 1.34 | 1.41 |
+
+## 0d930b46 and 5fccb99a against release 0.3.0
+
+Commit `0d930b46` and release 0.3.0 (`49ed8567`) ran alternately, three times each:
+
+```sh
+bench/run-fleet DIR --no-read-back --warmup 30 --rate RATE --duration SECONDS
+```
+
+| In memory, 150,000 ops/s for 30 s | 0.3.0 | `0d930b46` | Goal |
+|---|---|---|---|
+| **Saved write p99, ms** | 2.16, 1.64, 3.13 | **1.61, 1.56, 1.59** | 1.5: missed |
+| p50 | 0.83, 0.78, 0.89 | 0.79, 0.78, 0.78 | |
+| p99.9 | 3.15, 2.79, 12.7 | 2.42, 2.29, 8.22 | 5: missed once |
+| Saved write to a shared block, p99 | 2.26, 1.74, 2.93 | 1.52, 1.67, 1.62 | 3: met |
+| Cold read, p99 | 1.29, 0.96, 2.23 | 0.99, 0.92, 0.97 | 2: met |
+| Migration pause, p99 | 12.4, 8.0, 11.9 | 8.7, 7.0, 7.1 | 20: met |
+| Generator lag, p99 | 0.10, 0.09, 0.48 | 0.10, 0.09, 0.10 | |
+| Cores of hosts and targets | 16.0, 16.2, 16.0 | 16.2, 16.3, 16.1 | 10.8: missed |
+| Steal, cores | 0.13, 0.05, 1.14 | 0.08, 0.05, 0.07 | |
+
+The same series ran on the disk for 60 s. After each run, `fencevol-bench disk` sustained 616 to 892 MB/s, and two plain copies
+at 150,000 ops/s are 860. Both versions have a backlog at both rates, so the goal of a p99 of 2 ms is missed. At
+150,000 ops/s, `0d930b46` is slower than the release, because of its compaction. Commit `5fccb99a` corrects that. In three
+alternating runs its p99 was 67, 83 and 60 s against the release's 82, 64 and 58, and its p50 10, 12 and 7.2 s against 14, 9.5
+and 9.4, at a steal of 0.5 to 3.6 cores.
+
+| On the disk | 0.3.0, 75,000 ops/s | `0d930b46` | 0.3.0, 150,000 ops/s | `0d930b46` |
+|---|---|---|---|---|
+| Achieved, 1,000 ops/s | 72, 75, 73 | 71, 73, 72 | 135, 145, 136 | 123, 128, 140 |
+| Saved write p50, s | 0.089, 0.023, 0.030 | 0.039, 0.025, 0.038 | 7.8, 6.6, 11 | 18, 16, 13 |
+| **p99, s** | 13, 13, 7.9 | **8.8, 9.3, 14** | 53, 70, 69 | **81, 81, 76** |
+| p99 of all but the busiest 1% of disks, s | 4.7, 0.94, 3.7 | 4.1, 2.8, 5.1 | 19, 15, 21 | 26, 23, 22 |
+| p99 of the shared disk, s | 0.61, 0.30, 0.61 | 1.4, 1.6, 1.0 | 1.6, 1.4, 1.8 | 3.3, 2.6, 2.0 |
+| KB written for each operation | 8.3, 9.0, 8.4 | 8.2, 8.3, 8.2 | 4.6, 4.6, 4.2 | 4.2, 4.3, 4.3 |
+| Generator lag p99, ms | 1.10, 0.11, 0.10 | 0.10, 0.10, 0.11 | 0.22, 0.19, 0.61 | 0.33, 0.15, 0.13 |
+| Steal, cores | 4.55, 0.02, 0.05 | 0.02, 0.02, 0.05 | 0.10, 0.01, 1.11 | 0.50, 0.03, 0.01 |
