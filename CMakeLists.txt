@@ -19,7 +19,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
                     -Wno-missing-designated-field-initializers -g1 -gdwarf-4
                     -fno-omit-frame-pointer)
-add_link_options(-fuse-ld=mold)
+add_link_options(-fuse-ld=lld)
 if(FENCEVOL_SANITIZERS)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -DNDEBUG -D_GLIBCXX_ASSERTIONS")
   add_compile_options(-fsanitize=${FENCEVOL_SANITIZERS} -fno-sanitize-recover=all)

@@ -159,3 +159,8 @@ The tests on real processes had half as many workers as cores. They mostly wait,
 | Fewer seeds, or the sanitizers outside `make test` | Not taken: the tests stay as strict |
 
 The simulated unit tests run in the idle class, which now gets less of a smaller machine. Their timeout only ends a hang, and is 3,600 s instead of 1,200.
+
+## The linker
+
+At `9f8ccecc`, Debian's mold 1.10.1 never finished linking `fencevol-next`: one thread ran for over 15 minutes in two checkouts, and a third attempt was ended after 8 s. The same objects link in 1 s with lld.
+The loop was not traced. It depends on the input, so any program could have it at any commit, and the build now uses lld 19, which belongs to the compiler's release.
