@@ -3,7 +3,7 @@
 This check is model-labelled. Its authors wrote none of the system, and wrote the checker from the
 requirements and the manual before reading the protocol code. `docs/reference/guarantees.md` lists the promises,
 and `tests/guarantees.md` describes the suite. The first sections cover the suite; [the audit](#the-audit) added long runs,
-and later checks repeated and extended them. [The last one](#the-final-check-of-release-030) has the current counts.
+and later checks repeated and extended them. [The last one](#release-040-at-full-size) has the current counts.
 
 ## Choices
 
@@ -655,3 +655,54 @@ OpenStack drivers; separate machines. Power losses are emulated. The third recor
 
 **The question for a borrowed machine.** Do the promises hold with 64 hosts and 2,400 disks, at the highest load that 32 cores carry, while nodes fail? The development machine has 8 cores, and the earlier
 histories of this release did not reach a high load. One machine of 32 cores is the smallest that carries the main job.
+
+This check is model-labelled, and its two authors wrote none of the product. The second reused the first's recorder and checker, with new seeds. **No run showed a lost saved write or a wrong answer
+of release 0.4.0**, beyond what the manual permits after `force`. No later commit than 55b5f8d6 was run, so the fix of K1760 in 9f8ccecc was not.
+
+The clients shared the machine with the nodes. At full size, most disks have about 1 MiB. The drive is a virtual one, and power losses are emulated. Faults include the restarts of the final scan, 6 in most runs.
+
+| Commit | Runs | Stores | Count | Requests | Faults | Result |
+|---|---|---|--:|--:|--:|---|
+| 34a49120 | 64 hosts, at 50,000 to 207,000 requests/s | Memory | 6 | 115,473,503 | 554 | K1630 and K1631; one run was the latter's control |
+| 55b5f8d6 | 64 hosts and all features, at about 80,000/s | Memory | 1 | 24,281,489 | 140 | Clean |
+| 55b5f8d6 | 64 hosts, at 20,000 to 35,000/s | Drive | 1 | 4,878,665 | 39 | Clean record, but no final scan |
+| 55b5f8d6 | 3 to 5 hosts: damaged blocks, failed reads, full stores and `force` | Drive | 14 | 2,061,531 | 701 | K830's stalls in one; no final scan in another |
+| 55b5f8d6 | 4 hosts and frequent `force` | Memory | 12 | 1,026,453 | 218 | Clean, except three undone shrinks |
+| 49ed8567 and 55b5f8d6 | The upgrade of 64 hosts, at about 53,000/s | Memory | 1 | 11,124,658 | 144 | Clean |
+| 49ed8567 and 55b5f8d6 | The upgrade of 3 or 4 hosts | Drive | 8 | 3,065,195 | 662 | K904 once, on a host of 0.3.0 |
+| 49ed8567 | The control, without an upgrade | Drive | 1 | 188,044 | 78 | Clean |
+
+The second author's 38 runs had 1,098 fences, 2,980 resumptions, 4,957 handovers, 2,938 snapshots, 24,011 lock holds, 618 flipped blocks, 11 intervals of failed reads, 37,754 `ENOSPC` errors and 77 rollbacks.
+Only 34a49120 ran six more small histories, which were clean, and the brief's S1 to S4 with the benchmark's own verification. Those passed, but S2 missed its goal of 50 ms for unrelated disks, with 62 and 130 ms;
+its baselines stalled for over 200 ms.
+
+The upgrades restarted one node at a time in random order, 373 times. Seven small runs went forward, wholly back and forward again; the other two took only a monitor, a target and a host back. In 331 steps,
+SIGKILL replaced the stop, or hit the stop, the start or another node. `upgrade finalize` failed in all 43 calls beside an old node, and succeeded in all 18 others. While old nodes could run, each migration
+used `handover` and ended before its host's restart, no VM was restored, and a plain write needed a flush to count as saved.
+
+### Reports, and changes of the checker
+
+| Reported | Cause | Change |
+|---|---|---|
+| A guest read its own unanswered `FUA` or write-through write, and an older value after its host's crash or fence | P6 excepts a lost writer, and P7 covers only acknowledged writes. The manual does not describe this history | The first author counts these reads instead: 3,493 in the second's runs |
+| A success after a successor's timeout, and a stale scan after an outdated runtime directory | Both are documented | The first author excepts them |
+| Lost writes of a clone | The script had labelled it write-through | The first author corrected the label |
+| Foreign and outdated data after `force`, in 12 runs | It looked like a violation of P8. But the monitors' log had suppressed the rollback's event, and the analysis guessed too late a time, as in the check of 0.3.0 | The start of `force` is the bound. Nine of the records then pass, and three have only the next report |
+| Data after a shrink, in 3 runs | Each shrink ran while the forced target was down, so the rollback undid it, as documented | None |
+| On a shared disk, an exited client's write took effect after a later token's trim | K904; that host ran 0.3.0. The record passes if only `attach` counts as an open | None |
+
+### Open
+
+- **K830's symptom recurred.** During a slow resync, with eight clusters on one drive, a write waited 6.4 s and an unlock 4.0 s without a fault. There was no control run.
+- In two runs, `scrub --timeout 10s` kept timing out after damaged blocks until the script gave up, so neither had a final scan. The stores had 192 MiB and 2 GiB. The cause is unknown.
+- A target of 0.4.0 restored one batch from its parity after a clean stop of 0.3.0, without injected damage. The record, `check` and `scrub` were clean. The cause is unknown.
+- In the run with all features, 1,035 clients became stale after crashes of hosts. Each failed commit of a crash log found its host already fenced, which is documented; the overloaded script restarted hosts late.
+
+### Promises
+
+**Checked:** P1 to P8; zeros, flushes and the requests of closed connections; the causes of errors and fences; attachments, migrations, restores and resumption; takeovers; snapshots, clones, streams,
+dirty bitmaps and moves; lock exclusion and atomic operations; repair from the peer; full stores; `force` with plain clients; spares and changes of monitors; the rolling upgrade and the way back.
+
+**Not checked:** time and memory bounds, apart from stalls above 4 s in the less loaded runs; 150,000 requests/s and S1 to S4 on 55b5f8d6; `force` with VMs or several pairs, and `pair reset`; damage on both targets;
+real QEMU, libvirt and OpenStack; `libfencevol`, lock tokens and the order of grants; proxies; copies of open disks; rate limits; key rotation; the package; separate machines.
+Only the first author showed that the checker can fail: it detected each of 23 kinds of altered record at least once.
