@@ -684,18 +684,18 @@ used `handover` and ended before its host's restart, no VM was restored, and a p
 
 | Reported | Cause | Change |
 |---|---|---|
-| A guest read its own unanswered `FUA` or write-through write, and an older value after its host's crash or fence | P6 excepts a lost writer, and P7 covers only acknowledged writes. The manual does not describe this history | The first author counts these reads instead: 3,493 in the second's runs |
+| A guest read its own unanswered `FUA` or write-through write, and an older value after its host's crash or fence | P6 excepts a lost writer, and P7 covers only acknowledged writes. The manual did not describe this history | The first author counts these reads instead: 3,493 in the second's runs |
 | A success after a successor's timeout, and a stale scan after an outdated runtime directory | Both are documented | The first author excepts them |
 | Lost writes of a clone | The script had labelled it write-through | The first author corrected the label |
 | Foreign and outdated data after `force`, in 12 runs | It looked like a violation of P8. But the monitors' log had suppressed the rollback's event, and the analysis guessed too late a time, as in the check of 0.3.0 | The start of `force` is the bound. Nine of the records then pass, and three have only the next report |
-| Data after a shrink, in 3 runs | Each shrink ran while the forced target was down, so the rollback undid it, as documented | None |
+| Data after a shrink, in 3 runs | Each shrink ran while the forced target was down, so the rollback undid it, as documented. The commands' times confirm that | None |
 | On a shared disk, an exited client's write took effect after a later token's trim | K904; that host ran 0.3.0. The record passes if only `attach` counts as an open | None |
 
 ### Open
 
 - **K830's symptom recurred.** During a slow resync, with eight clusters on one drive, a write waited 6.4 s and an unlock 4.0 s without a fault. There was no control run.
-- In two runs, `scrub --timeout 10s` kept timing out after damaged blocks until the script gave up, so neither had a final scan. The stores had 192 MiB and 2 GiB. The cause is unknown.
-- A target of 0.4.0 restored one batch from its parity after a clean stop of 0.3.0, without injected damage. The record, `check` and `scrub` were clean. The cause is unknown.
+- In two runs, `scrub --timeout 10s` kept timing out after damaged blocks until the script gave up, so neither had a final scan. The stores had 192 MiB and 2 GiB. See [K1770](bugs/K1770-repeated-scrubs-accumulate.md).
+- A target of 0.4.0 restored one batch from its parity after a clean stop of 0.3.0, without injected damage. The record, `check` and `scrub` were clean. The cause is unknown (K1771).
 - In the run with all features, 1,035 clients became stale after crashes of hosts. Each failed commit of a crash log found its host already fenced, which is documented; the overloaded script restarted hosts late.
 
 ### Promises

@@ -640,3 +640,4 @@ Each entry has a symptom, its cause, and the fix with its cost. [Known issues](.
 - [K1730](K1730-failed-destination-on-an-old-host.md): A failed migration's destination on 0.3.0 can get a shared disk (open)
 - [K1731, K1732](K1731-small-false-reports.md): Small false reports, and delays (open)
 - [K1760](K1760-merge-retry-fenced-its-host.md): The repeated requests of a merge got its healthy host fenced
+- [K1770](K1770-repeated-scrubs-accumulate.md): Repeated scrubs with a short timeout never finish (open)
