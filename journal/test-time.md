@@ -160,6 +160,9 @@ The tests on real processes had half as many workers as cores. They mostly wait,
 
 The simulated unit tests run in the idle class, which now gets less of a smaller machine. Their timeout only ends a hang, and is 3,600 s instead of 1,200.
 
+`make test` then passed in 56 minutes in a fresh clone of `01615350`, with 330 CPU minutes besides the clusters' nodes. The compiler cache had the release build, which takes about 70 more, and a part of the ASan build.
+The builds took 10 minutes, and pytest 21. `make demo` and the upgrade tests ran beside it for 4. The simulated tests and clang-tidy are the critical path.
+
 ## The linker
 
 At `9f8ccecc`, Debian's mold 1.10.1 never finished linking `fencevol-next`: one thread ran for over 15 minutes in two checkouts, and a third attempt was ended after 8 s. The same objects link in 1 s with lld.
